@@ -8,13 +8,14 @@
 #include "sim/physics/grid_generator.hpp"
 
 int main(int argc, char** argv) {
-  CLI::App app("Writes a generated grid, or an imported MATPOWER case, as JSON to standard output");
+  CLI::App app("Writes a generated grid, or an imported case, as JSON to standard output");
   app.option_defaults()->always_capture_default();
   ras::sim::GridSize size;
   std::uint64_t seed = 1;
   std::string case_path;
   bool is_stressed = false;
-  auto* case_option = app.add_option("--case", case_path, "MATPOWER case to import");
+  auto* case_option =
+      app.add_option("--case", case_path, "MATPOWER case or PSS/E RAW file to import");
   app.add_flag("--stressed", is_stressed, "Import as the test bed does")->needs(case_option);
   app.add_option("--seed", seed, "Seed of the generator")->excludes(case_option);
   app.add_option("--substations", size.substation_count)->excludes(case_option);
@@ -27,14 +28,16 @@ int main(int argc, char** argv) {
   for (CLI::Option* option : ras::add_import_flags(app, overrides)->get_options()) {
     option->needs(case_option);
   }
+  std::string csv_encoding = "UTF-8";
+  app.add_option("--encoding", csv_encoding, "Of the substation register")->needs(case_option);
   CLI11_PARSE(app, argc, argv);
 
   try {
     const ras::ImportedGrid grid =
         case_path.empty() ? ras::ImportedGrid{ras::sim::generate_grid(size, seed), {}}
-                          : ras::import_matpower_case(
-                                case_path, {size.feeder_count, size.contingency_count,
-                                            size.zone_count, is_stressed, false, overrides});
+                          : ras::import_case(case_path, {size.feeder_count, size.contingency_count,
+                                                         size.zone_count, is_stressed, false,
+                                                         overrides, csv_encoding});
     for (const std::string& note : grid.notes) {
       fmt::print(stderr, "{}\n", note);
     }

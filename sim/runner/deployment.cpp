@@ -6,7 +6,7 @@
 #include "base/errors.hpp"
 #include "base/files.hpp"
 #include "grid/grid_file.hpp"
-#include "grid/import/matpower_import.hpp"
+#include "grid/import/case_import.hpp"
 #include "grid/measurement_points.hpp"
 #include "net/goose/standard_mapping.hpp"
 #include "sim/emulator/placement.hpp"
@@ -23,12 +23,12 @@ constexpr std::uint16_t first_api_port = equipment_lan_port + 1;
 
 GridModel import_grid(const Scenario& scenario) {
   const GridSize& size = scenario.grid_size;
-  ImportedGrid imported = import_matpower_case(
-      *scenario.case_path, {.feeder_count = size.feeder_count,
-                            .contingency_count = size.contingency_count,
-                            .zone_count = size.zone_count,
-                            .is_stressed = scenario.is_case_stressed,
-                            .overrides = {.nominal_hz = scenario.case_nominal_hz}});
+  ImportedGrid imported =
+      import_case(*scenario.case_path, {.feeder_count = size.feeder_count,
+                                        .contingency_count = size.contingency_count,
+                                        .zone_count = size.zone_count,
+                                        .is_stressed = scenario.is_case_stressed,
+                                        .overrides = scenario.case_overrides});
   for (const std::string& note : imported.notes) {
     print_line("{}: {}", scenario.case_path->filename().string(), note);
   }

@@ -2,7 +2,6 @@
 
 #include "admin/config/scheme_file.hpp"
 #include "admin/config/timing_keys.hpp"
-#include "grid/import/matpower_import.hpp"
 #include "sim/scenario/step_parser.hpp"
 
 namespace ras::sim {
@@ -18,7 +17,7 @@ void read_count(const TomlValue& table, std::string_view key, Integer max, Integ
 void parse_grid_table(const TomlValue& table, Scenario& scenario) {
   table.check_keys({"substations", "zones", "feeders", "contingencies", "radial_ties",
                     "load_drift_percent_per_s", "dispatched_pickup", "case", "stressed",
-                    "nominal_hz"});
+                    "nominal_hz", "dynamics", "case_encoding", "substation_register"});
   scenario.grid_location = table.get_location();
   read_count(table, "substations", 30'000U, scenario.grid_size.substation_count);
   read_count(table, "zones", 1'000U, scenario.grid_size.zone_count);
@@ -51,8 +50,17 @@ void parse_grid_table(const TomlValue& table, Scenario& scenario) {
     scenario.is_case_stressed = stressed->as_bool();
   }
   if (const auto nominal = find_case_key("nominal_hz")) {
-    scenario.case_nominal_hz =
+    scenario.case_overrides.nominal_hz =
         nominal->as_number(CaseOverrides::min_nominal_hz, CaseOverrides::max_nominal_hz);
+  }
+  if (const auto dynamics = find_case_key("dynamics")) {
+    scenario.case_overrides.dynamics_file = dynamics->as_path();
+  }
+  if (const auto substations = find_case_key("substation_register")) {
+    scenario.case_overrides.substations_file = substations->as_path();
+  }
+  if (const auto encoding = find_case_key("case_encoding")) {
+    scenario.case_overrides.encoding = encoding->as_string();
   }
 }
 

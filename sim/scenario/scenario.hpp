@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "grid/import/case_import.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "sim/audit/audit.hpp"
 #include "sim/physics/grid_generator.hpp"
@@ -19,11 +20,11 @@ struct Scenario {
   GridSize grid_size;
   double load_drift_percent_per_s = 0.2;
   bool is_pickup_dispatched = true;
-  /// A MATPOWER case that replaces the generated grid.
+  /// A MATPOWER or PSS/E case that replaces the generated grid.
   std::optional<std::filesystem::path> case_path;
   /// False imports the case as an operator would.
   bool is_case_stressed = true;
-  double case_nominal_hz = 50;
+  CaseOverrides case_overrides;
   /// "FILE:LINE" of the [grid] table, for errors.
   std::string grid_location;
 

@@ -3,6 +3,7 @@
 // What an AC power flow needs beyond the DC model, in MATPOWER's conventions. Impedances are per
 // unit on GridModel::base_mva. Each vector has one element for each of the model's.
 
+#include <optional>
 #include <vector>
 
 #include "base/fields.hpp"
@@ -21,14 +22,28 @@ struct AcBus {
   RAS_FIELDS(load_mw, load_mvar, shunt_mw, shunt_mvar)
 };
 
+/// The admittances to ground at a branch's buses that are switched with it, such as line reactors
+/// and a transformer's magnetizing admittance.
+struct AcEndShunts {
+  double from_conductance_pu = 0;
+  double from_susceptance_pu = 0;
+  double to_conductance_pu = 0;
+  double to_susceptance_pu = 0;
+
+  bool operator==(const AcEndShunts&) const = default;
+  RAS_FIELDS(from_conductance_pu, from_susceptance_pu, to_conductance_pu, to_susceptance_pu)
+};
+
 struct AcBranch {
   double resistance_pu = 0;
   /// The total over both ends.
   double charging_pu = 0;
   /// At the from end. Branch::reactance_pu is the series reactance times this.
   double tap_ratio = 1;
+  std::optional<AcEndShunts> end_shunts;
 
-  RAS_FIELDS(resistance_pu, charging_pu, tap_ratio)
+  static constexpr std::size_t min_field_count = 3;
+  RAS_FIELDS(resistance_pu, charging_pu, tap_ratio, end_shunts)
 };
 
 struct AcGenerator {

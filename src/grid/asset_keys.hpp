@@ -4,6 +4,7 @@
 // key. An asset that moves gets another ID, so one key can have several IDs, of which at most one
 // is in service. Keys are compared like names (fold_name).
 
+#include <algorithm>
 #include <map>
 
 #include "grid/grid_model.hpp"
@@ -30,6 +31,12 @@ void complete_asset_keys(GridModel& model, FeederId first_id = 0);
 GridModel fill_asset_keys(GridModel model);
 /// Throws InputError for a blank or overlong key, or for one that two feeders in service state.
 void validate_asset_keys(const GridModel& model);
+
+/// For buses, branches or generators, whose keys are optional.
+template <typename Element>
+bool has_asset_keys(const std::vector<Element>& elements) {
+  return std::ranges::any_of(elements, [](const Element& item) { return !item.asset_key.empty(); });
+}
 
 struct Asset {
   std::string key;

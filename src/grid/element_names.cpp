@@ -9,6 +9,9 @@ std::string get_element_name(const GridModel& model, ElementId element) {
   const auto get_bus_name = [&](BusIndex bus) -> const std::string& {
     return model.substations[model.buses[bus].substation].name;
   };
+  const auto get_label = [&](const std::string& key) {
+    return key.empty() ? std::to_string(index) : fmt::format("{} [{}]", index, key);
+  };
   switch (element.kind) {
     case ElementKind::controller:
       break;
@@ -24,9 +27,10 @@ std::string get_element_name(const GridModel& model, ElementId element) {
       return fmt::format("{}/{}", get_bus_name(model.feeders.at(index).bus),
                          model.feeders.at(index).name);
     case ElementKind::generator:
-      return fmt::format("generator {} ({})", index, get_bus_name(model.generators.at(index).bus));
+      return fmt::format("generator {} ({})", get_label(model.generators.at(index).asset_key),
+                         get_bus_name(model.generators.at(index).bus));
     case ElementKind::branch:
-      return fmt::format("branch {} ({} - {})", index,
+      return fmt::format("branch {} ({} - {})", get_label(model.branches.at(index).asset_key),
                          get_bus_name(model.branches.at(index).from_bus),
                          get_bus_name(model.branches.at(index).to_bus));
     case ElementKind::contingency:

@@ -101,16 +101,19 @@ FrequencyResponse compute_frequency_response(const GridModel& model, const Topol
       continue;
     }
     inertia_mw_s += generator.inertia_mw_s;
-    const double gain = generator.capacity_mw / (frequency.droop_pu * frequency.nominal_hz);
-    if (generator.participation <= 0 || gain <= 0) {
+    const double gain = get_governor_gain_mw_per_hz(frequency, generator);
+    if (gain <= 0) {
       continue;
     }
     raising_units.push_back({gain, unlimited_hz});
     lowering_units.push_back({gain, unlimited_hz});
     if (!generator_output_mw.empty()) {
       const double output_mw = generator_output_mw[index];
-      raising_units.back().limit_hz = std::max(0.0, generator.capacity_mw - output_mw) / gain;
-      lowering_units.back().limit_hz = std::max(0.0, output_mw) / gain;
+      const double max_mw =
+          std::min(generator.capacity_mw, generator.governor_max_mw.value_or(HUGE_VAL));
+      raising_units.back().limit_hz = std::max(0.0, max_mw - output_mw) / gain;
+      lowering_units.back().limit_hz =
+          std::max(0.0, output_mw - generator.governor_min_mw.value_or(0)) / gain;
     }
   }
   return {

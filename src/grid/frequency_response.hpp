@@ -6,7 +6,7 @@
 //   inertia * dx/dt = deficit - governors(fast_fraction * x + (1 - fast_fraction) * z) - damping *
 //   x governor_time_constant * dz/dt = x - z
 //
-// Each unit adds its gain times the argument of governors(), until it is at its capacity or at 0.
+// Each unit adds its gain times the argument of governors(), until it is at an end of its range.
 
 #include "base/time.hpp"
 #include "grid/power_flow.hpp"
@@ -18,10 +18,14 @@ inline double get_max_rise_hz(const FrequencyModel& frequency) {
   return 0.03 * frequency.nominal_hz;
 }
 
+inline double get_governor_gain_mw_per_hz(const FrequencyModel& frequency, const Generator& unit) {
+  const double uniform_gain = unit.capacity_mw / (frequency.droop_pu * frequency.nominal_hz);
+  return unit.participation > 0 ? unit.governor_gain_mw_per_hz.value_or(uniform_gain) : 0;
+}
+
 /// The output that the unit's governor removes at nominal plus get_max_rise_hz.
 inline double compute_downward_reserve_mw(const FrequencyModel& frequency, const Generator& unit) {
-  const double share = get_max_rise_hz(frequency) / (frequency.droop_pu * frequency.nominal_hz);
-  return unit.participation > 0 ? share * unit.capacity_mw : 0;
+  return get_max_rise_hz(frequency) * get_governor_gain_mw_per_hz(frequency, unit);
 }
 
 /// The governors' total change of output in one direction: a concave function of the deviation.

@@ -34,16 +34,19 @@ void visit_fields(Substation& value, auto visit) {
   RAS_VISIT_OPTIONAL(is_ems_only);
 }
 void visit_fields(Bus& value, auto visit) {
-  RAS_VISIT(substation);
+  RAS_VISIT(substation), RAS_VISIT_OPTIONAL(asset_key);
 }
 void visit_fields(Branch& value, auto visit) {
   RAS_VISIT(from_bus), RAS_VISIT(to_bus), RAS_VISIT(reactance_pu), RAS_VISIT(phase_shift_rad);
   RAS_VISIT(emergency_rating_mw), RAS_VISIT(is_in_service), RAS_VISIT_OPTIONAL(is_retired);
+  RAS_VISIT_OPTIONAL(asset_key);
 }
 void visit_fields(Generator& value, auto visit) {
   RAS_VISIT(bus), RAS_VISIT(output_mw), RAS_VISIT(capacity_mw), RAS_VISIT(participation);
   RAS_VISIT(inertia_mw_s), RAS_VISIT(is_interconnector), RAS_VISIT(is_in_service);
-  RAS_VISIT_OPTIONAL(is_retired);
+  RAS_VISIT_OPTIONAL(is_retired), RAS_VISIT_OPTIONAL(asset_key);
+  RAS_VISIT_OPTIONAL(governor_gain_mw_per_hz), RAS_VISIT_OPTIONAL(governor_max_mw);
+  RAS_VISIT_OPTIONAL(governor_min_mw);
 }
 void visit_fields(Feeder& value, auto visit) {
   RAS_VISIT(name), RAS_VISIT(bus), RAS_VISIT(load_mw), RAS_VISIT(is_protected);
@@ -59,8 +62,13 @@ void visit_fields(ContingencyGroup& value, auto visit) {
 void visit_fields(AcBus& value, auto visit) {
   RAS_VISIT(load_mw), RAS_VISIT(load_mvar), RAS_VISIT(shunt_mw), RAS_VISIT(shunt_mvar);
 }
+void visit_fields(AcEndShunts& value, auto visit) {
+  RAS_VISIT(from_conductance_pu), RAS_VISIT(from_susceptance_pu);
+  RAS_VISIT(to_conductance_pu), RAS_VISIT(to_susceptance_pu);
+}
 void visit_fields(AcBranch& value, auto visit) {
   RAS_VISIT(resistance_pu), RAS_VISIT(charging_pu), RAS_VISIT(tap_ratio);
+  RAS_VISIT_OPTIONAL(end_shunts);
 }
 void visit_fields(AcGenerator& value, auto visit) {
   RAS_VISIT(voltage_pu), RAS_VISIT(min_mvar), RAS_VISIT(max_mvar);
@@ -94,7 +102,7 @@ Json write_value(T& value) {
   } else if constexpr (std::is_same_v<T, ContingencyKind>) {
     return contingency_kind_names[static_cast<std::size_t>(value)];
   } else if constexpr (Optional<T>) {
-    return value ? Json(*value) : Json();
+    return value ? write_value(*value) : Json();
   } else if constexpr (std::is_same_v<T, AcPointer>) {
     if (!value) {
       return {};

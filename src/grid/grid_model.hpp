@@ -31,8 +31,11 @@ struct Substation {
 
 struct Bus {
   SubstationId substation = 0;
+  /// The utility's own ID, or empty. The same holds for branches and generators.
+  std::string asset_key;
 
-  RAS_FIELDS(substation)
+  static constexpr std::size_t min_field_count = 1;
+  RAS_FIELDS(substation, asset_key)
 };
 
 struct Branch {
@@ -45,9 +48,11 @@ struct Branch {
   double emergency_rating_mw = 0;
   bool is_in_service = true;
   bool is_retired = false;
+  std::string asset_key;
 
+  static constexpr std::size_t min_field_count = 7;
   RAS_FIELDS(from_bus, to_bus, reactance_pu, phase_shift_rad, emergency_rating_mw, is_in_service,
-             is_retired)
+             is_retired, asset_key)
 };
 
 /// A generating unit, or an interconnector, which imports a fixed amount and has no governor.
@@ -61,9 +66,17 @@ struct Generator {
   bool is_interconnector = false;
   bool is_in_service = true;
   bool is_retired = false;
+  std::string asset_key;
+  /// Replaces the gain that follows from FrequencyModel::droop_pu; 0 for a unit with no governor.
+  std::optional<double> governor_gain_mw_per_hz;
+  /// The governor's range, where it is narrower than from 0 to capacity_mw.
+  std::optional<double> governor_max_mw;
+  std::optional<double> governor_min_mw;
 
+  static constexpr std::size_t min_field_count = 8;
   RAS_FIELDS(bus, output_mw, capacity_mw, participation, inertia_mw_s, is_interconnector,
-             is_in_service, is_retired)
+             is_in_service, is_retired, asset_key, governor_gain_mw_per_hz, governor_max_mw,
+             governor_min_mw)
 };
 
 /// All load is on feeders.

@@ -2,6 +2,7 @@
 #include <cmath>
 #include <set>
 
+#include "base/csv/csv_table.hpp"
 #include "base/errors.hpp"
 #include "grid/ac_data.hpp"
 #include "grid/asset_keys.hpp"
@@ -72,6 +73,21 @@ void validate_frequency(const FrequencyModel& frequency) {
   }
 }
 
+template <typename Element>
+void validate_element_keys(std::string_view list, const std::vector<Element>& elements) {
+  std::map<std::string, std::size_t> indices;
+  for (std::size_t index = 0; index < elements.size(); ++index) {
+    const std::string& key = elements[index].asset_key;
+    if (key.empty() || elements[index].is_retired) {
+      continue;
+    }
+    if (const auto [earlier, is_new] = indices.emplace(fold_name(key), index); !is_new) {
+      throw InputError("{0}[{1}]: asset_key is '{2}', as in {0}[{3}]", list, index, key,
+                       earlier->second);
+    }
+  }
+}
+
 void validate_equipment(const GridModel& model) {
   const std::size_t bus_count = model.buses.size();
   check_elements("branches", model.branches, [&](const auto& checker, const Branch& branch) {
@@ -90,6 +106,9 @@ void validate_equipment(const GridModel& model) {
     checker.check_non_negative("capacity_mw", unit.capacity_mw);
     checker.check_non_negative("participation", unit.participation);
     checker.check_non_negative("inertia_mw_s", unit.inertia_mw_s);
+    checker.check_non_negative("governor_gain_mw_per_hz", unit.governor_gain_mw_per_hz.value_or(0));
+    checker.check_non_negative("governor_max_mw", unit.governor_max_mw.value_or(0));
+    checker.check_non_negative("governor_min_mw", unit.governor_min_mw.value_or(0));
   });
   if (std::ranges::none_of(model.generators, [](const Generator& unit) {
         return unit.is_in_service && unit.participation > 0;
@@ -178,6 +197,10 @@ void validate_ac_data(const GridModel& model, const AcData& data) {
     checker.check_finite("resistance_pu", branch.resistance_pu);
     checker.check_finite("charging_pu", branch.charging_pu);
     checker.check_positive("tap_ratio", branch.tap_ratio);
+    const AcEndShunts shunts = branch.end_shunts.value_or(AcEndShunts{});
+    std::apply(
+        [&](auto... values) { (checker.check_finite("a member of end_shunts", values), ...); },
+        shunts.tie_fields());
   });
   check_elements("ac.generators", data.generators, [](const auto& checker, const auto& unit) {
     checker.check_non_negative("voltage_pu", unit.voltage_pu);
@@ -200,6 +223,8 @@ void validate_grid(const GridModel& model) {
   });
   validate_equipment(model);
   validate_asset_keys(model);
+  validate_element_keys("branches", model.branches);
+  validate_element_keys("generators", model.generators);
   validate_contingencies(model);
   validate_groups(model);
   if (model.ac) {

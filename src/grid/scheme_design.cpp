@@ -23,18 +23,21 @@ std::uint32_t find_or_add_site(GridModel& model, SubstationId substation) {
 }  // namespace
 
 void add_contingency(GridModel& model, ContingencyKind kind, std::uint32_t element) {
+  const std::string& key = kind == ContingencyKind::line ? model.branches[element].asset_key
+                                                         : model.generators[element].asset_key;
+  const std::string label = key.empty() ? std::to_string(element) : key;
   std::string name;
   std::vector<SubstationId> ends;
   if (kind == ContingencyKind::line) {
     ends = {model.buses[model.branches[element].from_bus].substation,
             model.buses[model.branches[element].to_bus].substation};
-    name = fmt::format("Line {} {} - {}", element, model.substations[ends[0]].name,
+    name = fmt::format("Line {} {} - {}", label, model.substations[ends[0]].name,
                        model.substations[ends[1]].name);
   } else {
     ends = {model.buses[model.generators[element].bus].substation};
     name =
         fmt::format("{} {} at {}", kind == ContingencyKind::generator ? "Unit" : "Interconnector",
-                    element, model.substations[ends[0]].name);
+                    label, model.substations[ends[0]].name);
   }
   model.contingencies.push_back(
       {std::move(name), kind, element, find_or_add_site(model, ends.front())});

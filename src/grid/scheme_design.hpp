@@ -1,6 +1,6 @@
 #pragma once
 
-// What the grid generator and the MATPOWER import share.
+// What the grid generator and the import of a case share.
 
 #include "grid/grid_model.hpp"
 

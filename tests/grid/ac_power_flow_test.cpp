@@ -5,7 +5,7 @@
 #include <fstream>
 
 #include "grid/grid_file.hpp"
-#include "grid/import/matpower_import.hpp"
+#include "grid/import/case_import.hpp"
 #include "tests/support/temporary_directory.hpp"
 
 namespace ras {
@@ -43,8 +43,7 @@ GridModel import_five_bus_case() {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / "five.m";
   std::ofstream(path) << five_bus_case;
-  return parse_grid(format_grid(import_matpower_case(path, {.feeder_count = 0}).model),
-                    "five.json");
+  return parse_grid(format_grid(import_case(path, {.feeder_count = 0}).model), "five.json");
 }
 
 class AcPowerFlowTest : public testing::Test {

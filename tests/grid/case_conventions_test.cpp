@@ -5,7 +5,7 @@
 #include <fstream>
 
 #include "grid/frequency_response.hpp"
-#include "grid/import/matpower_import.hpp"
+#include "grid/import/case_import.hpp"
 #include "tests/support/input_errors.hpp"
 #include "tests/support/temporary_directory.hpp"
 
@@ -32,7 +32,7 @@ mpc.branch = [1 2 0 0.1 {2} 350 0 0 {3} {4}; 2 3 0 0.1 {2} 400 0 0 {3} 1];
 {5})",
                                        middle_kv, unit_limits, charging, tap_and_shift,
                                        first_line_status, suffix);
-    return import_matpower_case(path, {.feeder_count = 10}).model;
+    return import_case(path, {.feeder_count = 10}).model;
   }
 };
 

@@ -1,10 +1,9 @@
-#include "grid/import/matpower_import.hpp"
-
 #include <fstream>
 #include <regex>
 #include <set>
 
 #include "grid/grid_file.hpp"
+#include "grid/import/case_import.hpp"
 #include "grid/power_flow.hpp"
 #include "tests/support/input_errors.hpp"
 #include "tests/support/temporary_directory.hpp"
@@ -50,7 +49,7 @@ class MatpowerImportTest : public testing::Test {
   ImportedGrid import_text(std::string_view text, const ImportOptions& options = {12, 10}) const {
     const std::filesystem::path path = directory_.get_path() / "sample.m";
     std::ofstream(path) << text;
-    return import_matpower_case(path, options);
+    return import_case(path, options);
   }
 
   static std::string edit_sample(const char* pattern, const char* replacement) {
@@ -183,9 +182,8 @@ TEST(PublicCaseTest, LargeCasesImportAtRatedSize) {
   }
   for (const char* name : {"case_ACTIVSg2000.m", "case1354pegase.m"}) {
     for (const bool is_stressed : {false, true}) {
-      const GridModel model = import_matpower_case(std::filesystem::path(directory) / name,
-                                                   {.is_stressed = is_stressed})
-                                  .model;
+      const GridModel model =
+          import_case(std::filesystem::path(directory) / name, {.is_stressed = is_stressed}).model;
       EXPECT_EQ(model.feeders.size(), 6000);
       EXPECT_EQ(model.contingencies.size(), 300);
       const PowerFlow base(model, Topology(model));

@@ -32,9 +32,20 @@ class AcGrid:
         tap = ratio * np.exp(1j * branches["phase_shift_rad"])
         identity = sparse.identity(self.grid.bus_count, format="csr")
         near, far = identity[branches["from_bus"]], identity[branches["to_bus"]]
+
+        def get_end_shunts(end):
+            shunts = [record.get("end_shunts", {}) for record in records]
+            return is_closed * np.array(
+                [
+                    item.get(f"{end}_conductance_pu", 0) + 1j * item.get(f"{end}_susceptance_pu", 0)
+                    for item in shunts
+                ]
+            )
+
+        near_own, far_own = own / ratio**2 + get_end_shunts("from"), own + get_end_shunts("to")
         return [
-            (near, sparse.diags(own / ratio**2) @ near - sparse.diags(series / tap.conj()) @ far),
-            (far, sparse.diags(own) @ far - sparse.diags(series / tap) @ near),
+            (near, sparse.diags(near_own) @ near - sparse.diags(series / tap.conj()) @ far),
+            (far, sparse.diags(far_own) @ far - sparse.diags(series / tap) @ near),
         ]
 
     def solve(self, contingencies, bus_shed_mw):

@@ -15,7 +15,8 @@ MAX_FREQUENCY_RATIO = 1.03
 
 
 def _to_columns(records):
-    return {key: np.array([record[key] for record in records]) for key in records[0]}
+    keys = set(records[0]).intersection(*records)
+    return {key: np.array([record[key] for record in records]) for key in keys}
 
 
 class Grid:
@@ -194,7 +195,16 @@ class Outage:
             self.grid.setpoint_mw[is_governed],
         )
         gains = capacity_mw / (model["droop_pu"] * nominal_hz)
-        lower_mw, upper_mw = np.minimum(0, -output_mw), np.maximum(0, capacity_mw - output_mw)
+        records = [self.grid.document["generators"][index] for index in np.flatnonzero(is_governed)]
+
+        def get_stated(name, defaults):
+            pairs = zip(records, defaults, strict=True)
+            return np.array([record.get(name, default) for record, default in pairs])
+
+        gains = get_stated("governor_gain_mw_per_hz", gains)
+        min_mw = get_stated("governor_min_mw", 0 * capacity_mw)
+        max_mw = np.minimum(capacity_mw, get_stated("governor_max_mw", capacity_mw))
+        lower_mw, upper_mw = np.minimum(0, min_mw - output_mw), np.maximum(0, max_mw - output_mw)
         load_mw = self.bus_load_mw[self.is_main_island].sum() - shed_mw
         damping = model["load_damping_pu"] * load_mw / nominal_hz
 

@@ -7,6 +7,7 @@
 #include "admin/config/scheme_file.hpp"
 #include "admin/provisioning/deployment_directory.hpp"
 #include "admin/registers/register_zones.hpp"
+#include "grid/asset_keys.hpp"
 #include "grid/change/model_merge.hpp"
 #include "grid/grid_file.hpp"
 #include "grid/import/case_derivation.hpp"
@@ -40,8 +41,12 @@ bool discards_all(const std::vector<Element>& current, const std::vector<Element
 bool replaces_feeder(const GridModel& current, const GridModel& proposed, const IdMaps& ids) {
   const std::set<FeederId> kept(ids.feeders.begin(), ids.feeders.end());
   std::set<BusIndex> load_buses;
-  for (const Feeder& feeder : proposed.feeders) {
-    load_buses.insert(ids.buses[feeder.bus]);
+  for (std::size_t index = 0; index < ids.feeders.size(); ++index) {
+    // A RAW case lists single loads, so one that is in service already replaces none.
+    const Feeder& feeder = proposed.feeders[index];
+    if (feeder.asset_key.empty() || ids.feeders[index] >= current.feeders.size()) {
+      load_buses.insert(ids.buses[feeder.bus]);
+    }
   }
   for (FeederId id = 0; id < current.feeders.size(); ++id) {
     const Feeder& feeder = current.feeders[id];
@@ -125,14 +130,15 @@ void refuse_shifted_feeders(const GridModel& current, const GridModel& proposed,
   }
 }
 
-/// row is the unit's row of mpc.gen, from 1.
-void keep_unit_dynamics(const Generator& current, const std::string& case_file, std::size_t row,
+/// row is the unit's position in the case, from 1.
+void keep_unit_dynamics(const Generator& current, const SchemeFiles& files, std::size_t row,
                         Generator& unit) {
+  const std::string id = unit.asset_key.empty() ? std::to_string(row) : unit.asset_key;
+  const std::string_view kind = unit.asset_key.empty() ? "mpc.gen row" : "generator";
   const auto is_equal = [](double first, double second) { return std::abs(first - second) < 1e-3; };
   if (current.is_interconnector && !unit.is_interconnector && !current.is_retired) {
-    throw InputError(
-        "{0}: mpc.gen row {1} is an interconnector in service; add --interconnector {1}", case_file,
-        row);
+    throw InputError("{0}: {1} {2} is an interconnector in service; add --interconnector {2}",
+                     files.grid_file, kind, id);
   }
   if (current.is_interconnector || unit.is_interconnector) {
     return;
@@ -140,18 +146,26 @@ void keep_unit_dynamics(const Generator& current, const std::string& case_file, 
   if (current.participation == 0 && current.output_mw > 0) {
     unit.participation = 0;
   }
+  if (!files.overrides.dynamics_file.empty()) {
+    return;
+  }
+  unit.governor_gain_mw_per_hz = current.governor_gain_mw_per_hz;
+  unit.governor_max_mw = current.governor_max_mw;
+  unit.governor_min_mw = current.governor_min_mw;
   // The import raises a capacity to the unit's output, so that capacity follows the dispatch.
-  if (is_equal(current.capacity_mw, current.output_mw) &&
-      is_equal(unit.capacity_mw, unit.output_mw) &&
+  const bool follows_dispatch = is_equal(current.capacity_mw, current.output_mw) &&
+                                is_equal(unit.capacity_mw, unit.output_mw);
+  if (follows_dispatch &&
       is_equal(current.inertia_mw_s, inertia_constant_s * current.capacity_mw)) {
     return;
   }
-  if (!is_equal(current.capacity_mw, unit.capacity_mw)) {
+  if (!is_equal(current.capacity_mw, unit.capacity_mw) &&
+      !(follows_dispatch && current.governor_gain_mw_per_hz)) {
     throw InputError(
-        "{}: mpc.gen row {} has a capacity of {:.3f} MW, but the unit in service has "
+        "{}: {} {} has a capacity of {:.3f} MW, but the unit in service has "
         "capacity_mw {:.3f}; correct PMAX, or first commit the new capacity_mw in "
         "the file of `rasctl model export`",
-        case_file, row, unit.capacity_mw, current.capacity_mw);
+        files.grid_file, kind, id, unit.capacity_mw, current.capacity_mw);
   }
   unit.inertia_mw_s = current.inertia_mw_s;
 }
@@ -204,25 +218,33 @@ void keep_zones(const GridModel& current, GridModel& imported) {
   }
 }
 
-void keep_commissioned_values(const GridModel& current, const std::string& case_file,
+void keep_commissioned_values(const GridModel& current, const SchemeFiles& files,
                               GridModel& imported) {
   // merge_model refuses another nominal frequency.
   if (imported.frequency.nominal_hz != current.frequency.nominal_hz) {
     return;
   }
-  imported.frequency = current.frequency;
+  const FrequencyModel derived = std::exchange(imported.frequency, current.frequency);
+  const bool has_dynamics = !files.overrides.dynamics_file.empty();
+  for (const auto member :
+       {&FrequencyModel::droop_pu, &FrequencyModel::governor_fast_fraction,
+        &FrequencyModel::governor_time_constant_s, &FrequencyModel::load_damping_pu}) {
+    imported.frequency.*member = (has_dynamics ? derived : current.frequency).*member;
+  }
   const IdMaps ids = match_models(current, imported);
   for (std::size_t index = 0; index < ids.generators.size(); ++index) {
     if (ids.generators[index] < current.generators.size()) {
-      keep_unit_dynamics(current.generators[ids.generators[index]], case_file, index + 1,
+      keep_unit_dynamics(current.generators[ids.generators[index]], files, index + 1,
                          imported.generators[index]);
     }
   }
   keep_zone_names(current, ids, imported);
   keep_feeder_values(current, nullptr, imported);
-  fmt::print(stderr,
-             "note: {}: the dynamics in service are kept; derived ones apply to new units\n",
-             case_file);
+  if (!has_dynamics) {
+    fmt::print(stderr,
+               "note: {}: the dynamics in service are kept; derived ones apply to new units\n",
+               files.grid_file);
+  }
 }
 
 std::vector<Rename> list_deployed_renames(const GridModel& current, const std::string& grid_file) {
@@ -263,7 +285,9 @@ void check_grid_replacement(const GridModel& current, const GridModel& proposed,
         "register, which `rasctl export {1}` writes",
         files.grid_file, kind);
   };
-  refuse_renumbered_circuits(proposed, ids.branches, files.grid_file);
+  if (!has_asset_keys(current.branches) || !has_asset_keys(proposed.branches)) {
+    refuse_renumbered_circuits(proposed, ids.branches, files.grid_file);
+  }
   if (files.feeders_file.empty()) {
     if (discards_all(current.feeders, proposed.feeders, ids.feeders) ||
         (!is_json_grid(files.grid_file) && replaces_feeder(current, proposed, ids))) {

@@ -28,9 +28,9 @@ void keep_feeder_values(const GridModel& current, const CsvTable* table, GridMod
 /// Gives imported the zones of current. A new substation joins the zone of a neighbour.
 void keep_zones(const GridModel& current, GridModel& imported);
 
-/// Replaces the values that the import of case_file has assumed with those of current, for the
+/// Replaces the values that the import of the case has assumed with those of current, for the
 /// elements that both have. Throws InputError if the case contradicts one.
-void keep_commissioned_values(const GridModel& current, const std::string& case_file,
+void keep_commissioned_values(const GridModel& current, const SchemeFiles& files,
                               GridModel& imported);
 
 /// Throws InputError if proposed, which files.grid_file describes, would discard a register, or

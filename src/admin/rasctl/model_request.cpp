@@ -158,7 +158,7 @@ ModelRequest make_model_request(GridModel current, const Settings& settings,
   for (SubstationId id = 0; id < current.substations.size(); ++id) {
     successor.substations[id].is_ems_only = current.substations[id].is_ems_only;
   }
-  // A MATPOWER case has no groups of its own.
+  // A case has no groups of its own.
   if (!is_json_grid(files.grid_file) && files.groups_file.empty()) {
     successor.groups = groups;
   }

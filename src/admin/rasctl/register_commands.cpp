@@ -56,8 +56,9 @@ void import_register(Session& session, const RegisterArguments& arguments) {
 void export_register(Session& session, const RegisterArguments& arguments) {
   const Register& kind = *get_registers().at(arguments.register_name);
   const bool is_local = !arguments.grid_file.empty();
-  const GridModel grid = is_local ? load_case(arguments.grid_file, arguments.overrides).model
-                                  : fill_asset_keys(session.get_grid());
+  const GridModel grid =
+      is_local ? load_case(arguments.grid_file, arguments.overrides, arguments.encoding).model
+               : fill_asset_keys(session.get_grid());
   write_output(arguments.file, kind.export_csv(grid, is_local ? make_default_settings(grid)
                                                               : fetch_settings(session).settings));
 }
@@ -75,18 +76,19 @@ void add_encoding_option(CLI::App& command, std::string& encoding) {
 }
 
 ImportedGrid load_case(const std::filesystem::path& path, const CaseOverrides& overrides,
-                       bool omits_contingencies) {
+                       const std::string& csv_encoding, bool omits_contingencies) {
   if (is_json_grid(path)) {
     if (overrides != CaseOverrides{}) {
-      throw InputError("{}: the options of the MATPOWER import do not apply to a grid file",
+      throw InputError("{}: the options for importing a case do not apply to a grid file",
                        path.string());
     }
     return {load_grid(path)};
   }
   // One feeder for each load bus: any finer division must come from the feeder register.
-  ImportedGrid imported = import_matpower_case(
-      path,
-      {.feeder_count = 0, .omits_contingencies = omits_contingencies, .overrides = overrides});
+  ImportedGrid imported = import_case(path, {.feeder_count = 0,
+                                             .omits_contingencies = omits_contingencies,
+                                             .overrides = overrides,
+                                             .csv_encoding = csv_encoding});
   for (const std::string& note : imported.notes) {
     fmt::print(stderr, "note: {}: {}\n", path.string(), note);
   }
@@ -127,6 +129,7 @@ void add_register_commands(CLI::App& app, Session& session) {
   add_output_option(exporter, export_arguments.file);
   exporter.add_option("--grid", export_arguments.grid_file,
                       "Derive it from this case, to edit for `init`; needs no controller");
+  add_encoding_option(exporter, export_arguments.encoding);
   add_import_flags(exporter, export_arguments.overrides);
 }
 

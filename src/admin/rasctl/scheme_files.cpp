@@ -125,7 +125,8 @@ std::vector<FeederId> list_unclassified_feeders(const GridModel& grid, const Sch
 }  // namespace
 
 void add_model_options(CLI::App& command, SchemeFiles& files) {
-  command.add_option("--grid", files.grid_file, "A MATPOWER case, or a .json grid file");
+  command.add_option("--grid", files.grid_file,
+                     "A MATPOWER case, a PSS/E .raw file, or a .json grid file");
   command.add_option("--feeders", files.feeders_file, "The feeder register, as CSV");
   command.add_option("--contingencies", files.contingencies_file, "The contingency list, as CSV");
   command.add_option("--groups", files.groups_file, "The named groups, as CSV");
@@ -136,15 +137,20 @@ void add_model_options(CLI::App& command, SchemeFiles& files) {
 }
 
 std::pair<GridModel, Settings> load_scheme(const SchemeFiles& files, const GridModel& base) {
-  ImportedGrid imported = files.grid_file.empty() ? ImportedGrid{base}
-                                                  : load_case(files.grid_file, files.overrides,
-                                                              !files.contingencies_file.empty());
+  if (files.grid_file.empty() &&
+      !(files.overrides.dynamics_file.empty() && files.overrides.substations_file.empty())) {
+    throw InputError("--dynamics and --substation-register need the case, as --grid");
+  }
+  ImportedGrid imported = files.grid_file.empty()
+                              ? ImportedGrid{base}
+                              : load_case(files.grid_file, files.overrides, files.encoding,
+                                          !files.contingencies_file.empty());
   GridModel grid = imported.model;
   if (!base.buses.empty() && !files.grid_file.empty() && !is_json_grid(files.grid_file)) {
     if (imported.has_derived_zones) {
       keep_zones(base, grid);
     }
-    keep_commissioned_values(base, files.grid_file, grid);
+    keep_commissioned_values(base, files, grid);
   }
   const double case_load_mw = get_total_load_mw(grid);
   if (!files.contingencies_file.empty() && files.groups_file.empty() && !grid.groups.empty()) {

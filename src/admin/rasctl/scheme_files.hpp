@@ -21,7 +21,7 @@ struct SchemeFiles {
 void add_model_options(CLI::App& command, SchemeFiles& files);
 
 /// The case, or base if there is none, with the equipment and the settings of the registers.
-/// What a MATPOWER case does not state comes from base, unless that is empty.
+/// What a case does not state comes from base, unless that is empty.
 std::pair<GridModel, Settings> load_scheme(const SchemeFiles& files, const GridModel& base = {});
 
 }  // namespace ras::rasctl

@@ -1,4 +1,4 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 
@@ -17,6 +17,26 @@ std::vector<std::vector<BusIndex>> group_buses_by_substation(const GridModel& gr
     buses[grid.buses[bus].substation].push_back(bus);
   }
   return buses;
+}
+
+/// The column bus is the asset key of a bus that has one, and otherwise its position among buses.
+BusIndex resolve_bus(const CsvTable& table, const CsvRow& row, const GridModel& grid,
+                     const std::vector<BusIndex>& buses) {
+  std::vector<std::string_view> keys;
+  const std::string text = fold_name(table.get_text(row, "bus"));
+  for (const BusIndex bus : buses) {
+    if (const std::string& key = grid.buses[bus].asset_key; !key.empty()) {
+      if (fold_name(key) == text || (text.empty() && buses.size() == 1)) {
+        return bus;
+      }
+      keys.push_back(key);
+    }
+  }
+  if (!keys.empty()) {
+    table.throw_error(row, "bus",
+                      fmt::format("but the substation has the buses {}", fmt::join(keys, ", ")));
+  }
+  return buses[get_ordinal(table, row, "bus", buses.size())];
 }
 
 /// Ignoring one of these columns or their rows would shed a feeder that the operator meant to
@@ -78,7 +98,7 @@ void replace_feeders(const CsvTable& table, GridModel& grid) {
                           : ""));
     }
     Feeder feeder{std::string(table.get_text(row, "feeder")),
-                  buses[get_ordinal(table, row, "bus", buses.size())],
+                  resolve_bus(table, row, grid, buses),
                   table.get_number(row, "load_mw", -max_load_mw, max_load_mw),
                   table.get_flag(row, "protected"),
                   {}};
@@ -119,7 +139,9 @@ std::string export_feeders(const GridModel& grid, const Settings& settings) {
     const SubstationId substation = grid.get_feeder_substation(id);
     const auto& buses = substation_buses[substation];
     csv.add_number(id).add_text(feeder.name).add_text(grid.substations[substation].name);
-    csv.add_number(static_cast<double>(std::ranges::find(buses, feeder.bus) - buses.begin() + 1));
+    const std::string& bus_key = grid.buses[feeder.bus].asset_key;
+    const auto position = std::ranges::find(buses, feeder.bus) - buses.begin() + 1;
+    csv.add_text(bus_key.empty() ? std::to_string(position) : bus_key);
     csv.add_text(grid.zones[grid.get_feeder_zone(id)].name).add_number(feeder.load_mw);
     csv.add_text(feeder.underfrequency_stage ? std::to_string(*feeder.underfrequency_stage + 1)
                                              : "");
@@ -137,7 +159,7 @@ const Register& get_feeder_register() {
   static const Register feeders{{{"feeder", "name", "feeder_name"},
                                  {"id"},
                                  {"substation", "substation_name"},
-                                 {"bus"},
+                                 {"bus", "bus_number"},
                                  {"zone"},
                                  {"load_mw", "mw", "net_load_mw"},
                                  {"underfrequency_stage", "ufls_stage"},

@@ -30,22 +30,6 @@ void check_unique_names(const CsvTable& table, std::string_view column,
   }
 }
 
-std::vector<std::uint32_t> find_elements(const GridModel& grid, SubstationId from,
-                                         std::optional<SubstationId> to) {
-  std::vector<std::uint32_t> elements;
-  const auto count = to ? grid.branches.size() : grid.generators.size();
-  for (std::uint32_t element = 0; element < count; ++element) {
-    const bool is_match = to ? std::minmax(grid.buses[grid.branches[element].from_bus].substation,
-                                           grid.buses[grid.branches[element].to_bus].substation) ==
-                                   std::minmax(from, *to)
-                             : grid.buses[grid.generators[element].bus].substation == from;
-    if (is_match) {
-      elements.push_back(element);
-    }
-  }
-  return elements;
-}
-
 std::uint32_t get_ordinal(const CsvTable& table, const CsvRow& row, std::string_view column,
                           std::size_t count) {
   if (!table.get_text(row, column).empty()) {

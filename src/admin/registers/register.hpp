@@ -40,10 +40,6 @@ void apply_register_settings(const Register& kind, const CsvTable& table,
 void check_unique_names(const CsvTable& table, std::string_view column,
                         std::string_view scope_column = {});
 
-/// The branches between two substations, in either direction, or the generators at one.
-std::vector<std::uint32_t> find_elements(const GridModel& grid, SubstationId from,
-                                         std::optional<SubstationId> to);
-
 /// The row's choice among count equivalent elements, from 0. The column numbers them from 1, and
 /// may be empty if count is 1.
 std::uint32_t get_ordinal(const CsvTable& table, const CsvRow& row, std::string_view column,

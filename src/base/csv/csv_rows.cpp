@@ -58,7 +58,7 @@ std::string_view get_first_line(std::string_view text) {
 }  // namespace
 
 std::string decode_text(std::string bytes, const std::string& encoding,
-                        const std::string& file_name) {
+                        const std::string& file_name, std::string_view remedy) {
   iconv_t converter = ::iconv_open("UTF-8", encoding.c_str());
   if (reinterpret_cast<std::intptr_t>(converter) == -1) {
     throw InputError("encoding '{}' is unknown", encoding);
@@ -72,10 +72,9 @@ std::string decode_text(std::string bytes, const std::string& encoding,
   ::iconv_close(converter);
   text.resize(text.size() - output_size);
   if (input_size != 0 || text.find('\0') != std::string::npos) {
-    throw InputError(
-        "{}:{}: the text is not {}; save it as \"CSV UTF-8\", or give --encoding, such as "
-        "WINDOWS-1252 or UTF-16",
-        file_name, std::ranges::count(text.substr(0, text.find('\0')), '\n') + 1, encoding);
+    throw InputError("{}:{}: the text is not {}; {}, such as WINDOWS-1252 or UTF-16", file_name,
+                     std::ranges::count(text.substr(0, text.find('\0')), '\n') + 1, encoding,
+                     remedy);
   }
   return text;
 }

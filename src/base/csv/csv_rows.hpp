@@ -5,8 +5,10 @@
 namespace ras {
 
 /// Converts to UTF-8. Throws InputError, naming the line, if the bytes are not in the encoding.
+/// remedy starts the advice of that message.
 std::string decode_text(std::string bytes, const std::string& encoding,
-                        const std::string& file_name);
+                        const std::string& file_name,
+                        std::string_view remedy = "save it as \"CSV UTF-8\", or give --encoding");
 
 struct CsvRows {
   /// Cells are trimmed, and empty cells at the end of a row are dropped.

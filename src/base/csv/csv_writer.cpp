@@ -11,7 +11,7 @@ bool is_formula(std::string_view text) {
          std::string_view("=+-@\t\r").find(text[first]) != std::string_view::npos;
 }
 
-CsvWriter::CsvWriter(std::initializer_list<std::string_view> column_names) {
+CsvWriter::CsvWriter(std::span<const std::string_view> column_names) {
   for (const std::string_view name : column_names) {
     add_text(name);
   }

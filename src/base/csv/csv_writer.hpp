@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -8,7 +9,9 @@ namespace ras {
 /// Writes RFC 4180 CSV in UTF-8, with the byte order mark that Excel needs to recognize it.
 class CsvWriter {
  public:
-  explicit CsvWriter(std::initializer_list<std::string_view> column_names);
+  explicit CsvWriter(std::initializer_list<std::string_view> column_names)
+      : CsvWriter(std::span(column_names)) {}
+  explicit CsvWriter(std::span<const std::string_view> column_names);
 
   /// Text that a spreadsheet would evaluate as a formula gets a leading apostrophe.
   CsvWriter& add_text(std::string_view text);

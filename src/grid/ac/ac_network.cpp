@@ -12,8 +12,12 @@ TwoPort make_two_port(const Branch& branch, const AcBranch& data) {
   const Complex series = 1.0 / Complex(data.resistance_pu, branch.reactance_pu / data.tap_ratio);
   const Complex own = series + Complex(0, data.charging_pu / 2);
   const Complex tap = std::polar(data.tap_ratio, branch.phase_shift_rad);
+  const AcEndShunts shunts = data.end_shunts.value_or(AcEndShunts{});
+  const Complex from_shunt(shunts.from_conductance_pu, shunts.from_susceptance_pu);
+  const Complex to_shunt(shunts.to_conductance_pu, shunts.to_susceptance_pu);
   return {{branch.from_bus, branch.to_bus},
-          {{{own / std::norm(tap), -series / std::conj(tap)}, {-series / tap, own}}}};
+          {{{own / std::norm(tap) + from_shunt, -series / std::conj(tap)},
+            {-series / tap, own + to_shunt}}}};
 }
 
 SparsePattern make_jacobian_pattern(const std::vector<std::set<BusIndex>>& neighbours,

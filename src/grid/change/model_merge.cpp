@@ -210,21 +210,33 @@ IdMaps match_models(const GridModel& current, const GridModel& proposed) {
   const auto match = [&](auto list, const auto& describe) {
     return match_elements(current, proposed, ids.substations, list, describe);
   };
+  // Keys take the place of positions, unless one of the models has none.
+  const auto match_with_keys = [&](auto list, const auto& describe) {
+    const bool uses_keys = has_asset_keys(current.*list) && has_asset_keys(proposed.*list);
+    return match(list, [&](const GridModel& model, const auto& element) {
+      return uses_keys && !element.asset_key.empty()
+                 ? fmt::format("{} with the asset_key '{}'", describe(model, element),
+                               element.asset_key)
+                 : describe(model, element);
+    });
+  };
   ids.zones =
       match(&GridModel::zones, [](const GridModel&, const Zone& zone) { return zone.name; });
   ids.substations = match(&GridModel::substations, [](const GridModel&, const Substation& item) {
     return fmt::format("substations named '{}'", item.name);
   });
-  ids.buses = match(&GridModel::buses, [](const GridModel& model, const Bus& bus) {
+  ids.buses = match_with_keys(&GridModel::buses, [](const GridModel& model, const Bus& bus) {
     return model.substations[bus.substation].name;
   });
-  ids.branches = match(&GridModel::branches, [](const GridModel& model, const Branch& branch) {
-    return fmt::format("branches from '{}' to '{}'", get_bus_name(model, branch.from_bus),
-                       get_bus_name(model, branch.to_bus));
-  });
-  ids.generators = match(&GridModel::generators, [](const GridModel& model, const Generator& unit) {
-    return fmt::format("generators at '{}'", get_bus_name(model, unit.bus));
-  });
+  ids.branches =
+      match_with_keys(&GridModel::branches, [](const GridModel& model, const Branch& branch) {
+        return fmt::format("branches from '{}' to '{}'", get_bus_name(model, branch.from_bus),
+                           get_bus_name(model, branch.to_bus));
+      });
+  ids.generators =
+      match_with_keys(&GridModel::generators, [](const GridModel& model, const Generator& unit) {
+        return fmt::format("generators at '{}'", get_bus_name(model, unit.bus));
+      });
   ids.feeders = match_feeders(current, proposed, ids.substations);
   ids.detector_sites =
       match(&GridModel::detector_sites,

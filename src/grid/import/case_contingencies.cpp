@@ -4,8 +4,10 @@
 #include <cmath>
 #include <set>
 
+#include "grid/element_names.hpp"
 #include "grid/import/case_derivation.hpp"
 #include "grid/power_flow.hpp"
+#include "grid/radial_lines.hpp"
 #include "grid/scheme_design.hpp"
 
 namespace ras {
@@ -35,6 +37,8 @@ struct Candidate {
   /// Stressed: how many candidates share its busier substation. Otherwise: the worst loading after
   /// it.
   double score = 0;
+  /// A line that is the only connection of a part that supplies the main island.
+  bool is_radial_infeed = false;
 };
 
 struct Outage {
@@ -62,6 +66,7 @@ class ContingencySelector {
 
   void select() {
     std::vector<Candidate> candidates = list_candidates();
+    mark_radial_infeeds(candidates);
     select_largest_infeeds(candidates);
     score_candidates(candidates);
     std::ranges::stable_sort(candidates, std::greater{}, &Candidate::score);
@@ -81,11 +86,13 @@ class ContingencySelector {
     std::vector<Candidate> candidates;
     for (std::uint32_t index = 0; index < model_.generators.size(); ++index) {
       const Generator& unit = model_.generators[index];
-      if (unit.is_in_service && unit.output_mw > 0 && base_.get_island(unit.bus) == 0 &&
+      const bool is_export = unit.is_interconnector && unit.output_mw < 0 && !options_.is_stressed;
+      if (unit.is_in_service && (unit.output_mw > 0 || is_export) &&
+          base_.get_island(unit.bus) == 0 &&
           std::ranges::count(grid_.model.embedded_dc_terminals, index) == 0) {
         const auto kind =
             unit.is_interconnector ? ContingencyKind::interconnector : ContingencyKind::generator;
-        candidates.push_back({kind, index, unit.output_mw});
+        candidates.push_back({kind, index, std::abs(unit.output_mw)});
       }
     }
     for (std::uint32_t index = 0; index < model_.branches.size(); ++index) {
@@ -107,13 +114,44 @@ class ContingencySelector {
     return options_.is_stressed && last.is_interconnector && branch.from_bus == last.bus;
   }
 
-  /// nullopt if the outage splits the grid or removes its last participating unit.
-  std::optional<Outage> study(const Candidate& candidate) const {
+  /// Where a generator or a radial infeed meets the main island.
+  BusIndex get_receiving_bus(const Candidate& candidate) const {
     if (candidate.kind != ContingencyKind::line) {
+      return model_.generators[candidate.element].bus;
+    }
+    const Branch& branch = model_.branches[candidate.element];
+    return base_mw_[candidate.element] > 0 ? branch.to_bus : branch.from_bus;
+  }
+
+  /// A single unit's own transformer is no such line: its trip is that unit's contingency.
+  void mark_radial_infeeds(std::vector<Candidate>& candidates) const {
+    GridModel all_monitored{
+        .buses = model_.buses, .branches = model_.branches, .generators = model_.generators};
+    for (const Candidate& candidate : candidates) {
+      all_monitored.contingencies.push_back({{}, candidate.kind, candidate.element});
+    }
+    const RadialLines radial_lines(all_monitored, base_.get_topology().branches);
+    for (const ContingencyId line : radial_lines.get_lines()) {
+      Candidate& candidate = candidates[line];
+      const auto covers_line = [&](const Generator& unit) {
+        return unit.is_in_service && unit.output_mw > candidate.power_mw - 1e-3 &&
+               radial_lines.is_bus_behind(unit.bus, line);
+      };
+      const auto [from, to] = get_ends(candidate);
+      candidate.is_radial_infeed =
+          radial_lines.get_direction(line) * base_mw_[candidate.element] > 0 &&
+          (from != to || std::ranges::none_of(model_.generators, covers_line));
+    }
+  }
+
+  /// nullopt if the outage leaves the main island with no participating unit, or splits the grid
+  /// and is not that of a radial infeed.
+  std::optional<Outage> study(const Candidate& candidate) const {
+    if (candidate.kind != ContingencyKind::line || candidate.is_radial_infeed) {
       Topology topology = base_.get_topology();
-      topology.generators[candidate.element] = false;
+      topology.set_in_service({{}, candidate.kind, candidate.element}, false);
       const PowerFlow outage = base_.with_topology(topology);
-      if (!outage.is_energized(model_.generators[candidate.element].bus)) {
+      if (!outage.is_energized(get_receiving_bus(candidate))) {
         return std::nullopt;
       }
       return Outage{outage.solve(load_mw_, setpoint_mw_).branch_flow_mw, {}};
@@ -129,32 +167,63 @@ class ContingencySelector {
     return outage;
   }
 
-  /// Moves each accepted candidate into the model, until it has enough contingencies.
-  void select_each(std::vector<Candidate>& candidates, const auto& accept) {
-    std::erase_if(candidates, [&](const Candidate& candidate) {
-      const bool is_full = model_.contingencies.size() >= options_.contingency_count;
-      const std::optional<Outage> outage = is_full ? std::nullopt : study(candidate);
-      if (!outage || !accept(candidate, *outage)) {
-        return !outage;
-      }
-      add_contingency(model_, candidate.kind, candidate.element);
-      for (std::size_t branch = 0; branch < base_mw_.size(); ++branch) {
-        selected_envelope_mw_[branch] =
-            std::max(selected_envelope_mw_[branch], std::abs(outage->flow_mw[branch]));
-      }
-      return true;
-    });
+  /// Adds the candidate to the model if that has too few contingencies and accept agrees.
+  bool select_if(const Candidate& candidate, const auto& accept) {
+    const bool is_full = model_.contingencies.size() >= options_.contingency_count;
+    const std::optional<Outage> outage = is_full ? std::nullopt : study(candidate);
+    if (!outage || !accept(candidate, *outage)) {
+      return false;
+    }
+    add_contingency(model_, candidate.kind, candidate.element);
+    for (std::size_t branch = 0; branch < base_mw_.size(); ++branch) {
+      selected_envelope_mw_[branch] =
+          std::max(selected_envelope_mw_[branch], std::abs(outage->flow_mw[branch]));
+    }
+    return true;
   }
 
+  void select_each(std::vector<Candidate>& candidates, const auto& accept) {
+    std::erase_if(candidates,
+                  [&](const Candidate& candidate) { return select_if(candidate, accept); });
+  }
+
+  /// Every interconnector, the largest units, and the radial infeeds that are as large as those.
   void select_largest_infeeds(std::vector<Candidate>& candidates) {
+    const std::uint32_t max_unit_count = options_.contingency_count / largest_unit_ratio + 1;
     std::uint32_t unit_count = 0;
-    select_each(candidates, [&](const Candidate& candidate, const Outage& outage) {
-      if (candidate.kind != ContingencyKind::generator) {
-        return candidate.kind == ContingencyKind::interconnector;
+    std::vector<Candidate> infeeds;
+    std::vector<std::string> unmonitored;
+    for (const Candidate& candidate : candidates) {
+      const bool is_large = unit_count < max_unit_count;
+      const bool is_unit = candidate.kind == ContingencyKind::generator;
+      if (candidate.kind != ContingencyKind::interconnector &&
+          !(is_large && (is_unit || candidate.is_radial_infeed))) {
+        continue;
       }
-      return !(options_.is_stressed && has_overload(outage)) &&
-             unit_count++ <= options_.contingency_count / largest_unit_ratio;
+      // A stressed import selects only outages that it can make relievable.
+      const bool is_eligible = !(options_.is_stressed && candidate.is_radial_infeed);
+      if (is_eligible && select_if(candidate, [&](const Candidate&, const Outage& outage) {
+            return !(is_unit && options_.is_stressed && has_overload(outage));
+          })) {
+        unit_count += is_unit ? 1 : 0;
+        infeeds.push_back(candidate);
+      } else if (!is_unit) {
+        unmonitored.push_back(fmt::format(
+            "{}: {:.1f} MW",
+            get_element_name(
+                model_, {candidate.is_radial_infeed ? ElementKind::branch : ElementKind::generator,
+                         candidate.element}),
+            candidate.power_mw));
+      }
+    }
+    std::erase_if(candidates, [&](const Candidate& candidate) {
+      return candidate.is_radial_infeed || std::ranges::any_of(infeeds, [&](const Candidate& item) {
+               return item.kind == candidate.kind && item.element == candidate.element;
+             });
     });
+    add_itemized_note(grid_.notes,
+                      "Warning: interconnectors and large radial infeeds that are no contingencies",
+                      unmonitored);
   }
 
   std::pair<SubstationId, SubstationId> get_ends(const Candidate& candidate) const {
@@ -166,18 +235,23 @@ class ContingencySelector {
     return {model_.buses[branch.from_bus].substation, model_.buses[branch.to_bus].substation};
   }
 
+  /// Also removes those that cannot be contingencies.
   void score_candidates(std::vector<Candidate>& candidates) const {
+    for (Candidate& candidate : candidates) {
+      const std::optional<Outage> outage = study(candidate);
+      candidate.score = outage ? compute_worsened_loading(*outage) : -1;
+    }
+    std::erase_if(candidates, [](const Candidate& candidate) { return candidate.score < 0; });
+    if (!options_.is_stressed) {
+      return;
+    }
     std::vector<double> site_counts(model_.substations.size());
     for (const Candidate& candidate : candidates) {
       ++site_counts[get_ends(candidate).first];
     }
     for (Candidate& candidate : candidates) {
-      if (options_.is_stressed) {
-        const auto [first, second] = get_ends(candidate);
-        candidate.score = std::max(site_counts[first], site_counts[second]);
-      } else if (const std::optional<Outage> outage = study(candidate)) {
-        candidate.score = compute_worsened_loading(*outage);
-      }
+      const auto [first, second] = get_ends(candidate);
+      candidate.score = std::max(site_counts[first], site_counts[second]);
     }
   }
 

@@ -33,13 +33,12 @@ struct IslandBalance {
 };
 
 /// Moves every unit by the same fraction of the way to its limit, so that none reaches it first.
-void redispatch_island(ImportedGrid& grid, const MatpowerCase& source,
-                       const IslandBalance& island) {
+void redispatch_island(ImportedGrid& grid, const GridCase& source, const IslandBalance& island) {
   const double deficit_mw = island.load_mw - island.generation_mw;
   const auto get_room_mw = [&](std::uint32_t index) {
     const Generator& unit = source.generators[index];
     return deficit_mw > 0 ? unit.capacity_mw - unit.output_mw
-                          : std::min(source.min_output_mw[index] - unit.output_mw, 0.0);
+                          : std::min(source.machines[index].min_output_mw - unit.output_mw, 0.0);
   };
   double room_mw = 0;
   for (const std::uint32_t index : island.units) {
@@ -63,7 +62,7 @@ void redispatch_island(ImportedGrid& grid, const MatpowerCase& source,
                     items);
 }
 
-void redispatch_unbalanced_islands(ImportedGrid& grid, const MatpowerCase& source) {
+void redispatch_unbalanced_islands(ImportedGrid& grid, const GridCase& source) {
   const GridModel& model = grid.model;
   const Islands islands = find_islands(model, Topology(model).branches);
   std::vector<IslandBalance> balances(islands.first_buses.size());
@@ -87,7 +86,7 @@ void redispatch_unbalanced_islands(ImportedGrid& grid, const MatpowerCase& sourc
 }
 
 /// The PG of a case's reference unit is a result of its power flow, and is often stored stale.
-void solve_reference_unit(ImportedGrid& grid, const MatpowerCase& source) {
+void solve_reference_unit(ImportedGrid& grid, const GridCase& source) {
   GridModel& model = grid.model;
   const Topology topology(model);
   const auto solution =
@@ -150,7 +149,7 @@ void remove_losses(ImportedGrid& grid) {
 
 }  // namespace
 
-void derive_dispatch(ImportedGrid& grid, const MatpowerCase& source) {
+void derive_dispatch(ImportedGrid& grid, const GridCase& source) {
   GridModel& model = grid.model;
   redispatch_unbalanced_islands(grid, source);
   set_participations(model);

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "base/csv/csv_table.hpp"
 #include "base/errors.hpp"
 #include "grid/import/case_derivation.hpp"
 #include "grid/power_flow.hpp"
@@ -58,7 +59,7 @@ Generator make_interconnector(BusIndex bus, double import_mw) {
 std::uint32_t merge_units(ImportedGrid& grid, std::span<const std::uint32_t> units) {
   GridModel& model = grid.model;
   const auto hub = static_cast<BusIndex>(model.buses.size());
-  model.buses.push_back(model.buses[model.generators[units.front()].bus]);
+  model.buses.push_back({model.buses[model.generators[units.front()].bus].substation});
   double import_mw = 0;
   std::size_t merged_count = 0;
   while (merged_count < units.size() / 2 && import_mw < compute_large_loss_mw(model)) {
@@ -75,10 +76,25 @@ std::uint32_t merge_units(ImportedGrid& grid, std::span<const std::uint32_t> uni
   return static_cast<std::uint32_t>(model.generators.size() - 1);
 }
 
-void convert_interconnectors(ImportedGrid& grid, const MatpowerCase& source,
-                             const std::vector<std::uint32_t>& rows) {
-  const auto row_count =
-      std::ranges::count(source.generators, false, &Generator::is_interconnector);
+void convert_interconnectors(ImportedGrid& grid, const GridCase& source,
+                             const CaseOverrides& overrides) {
+  const auto row_count = std::ranges::find(source.generators, true, &Generator::is_interconnector) -
+                         source.generators.begin();
+  std::vector<std::uint32_t> rows = overrides.interconnector_rows;
+  if (!rows.empty() && !source.generators.empty() && !source.generators.front().asset_key.empty()) {
+    throw InputError(
+        "--interconnector is {}, but must be a bus number and a machine ID, such as {}",
+        rows.front(), source.generators.front().asset_key);
+  }
+  for (const std::string& key : overrides.interconnector_keys) {
+    const auto unit = std::ranges::find_if(source.generators, [&](const Generator& item) {
+      return !item.is_interconnector && !key.empty() && fold_name(item.asset_key) == fold_name(key);
+    });
+    if (unit == source.generators.end()) {
+      throw InputError("--interconnector is '{}', which is no machine of the case", key);
+    }
+    rows.push_back(unit - source.generators.begin() + 1);
+  }
   std::vector<std::string> items;
   for (const std::uint32_t row : rows) {
     if (row == 0 || row > row_count) {
@@ -91,7 +107,7 @@ void convert_interconnectors(ImportedGrid& grid, const MatpowerCase& source,
   add_itemized_note(grid.notes, "Changed: units become interconnectors, as requested", items);
 }
 
-void set_dynamics(ImportedGrid& grid, bool is_stressed) {
+void set_dynamics(ImportedGrid& grid, const GridCase& source, bool is_stressed) {
   FrequencyModel& frequency = grid.model.frequency;
   if (is_stressed) {
     frequency.droop_pu = stressed_droop_pu;
@@ -101,14 +117,18 @@ void set_dynamics(ImportedGrid& grid, bool is_stressed) {
     frequency.governor_time_constant_s = assumed_governor_time_constant_s;
   }
   const double inertia_s = is_stressed ? stressed_inertia_constant_s : inertia_constant_s;
-  for (Generator& unit : grid.model.generators) {
-    unit.inertia_mw_s = unit.is_interconnector ? 0 : unit.capacity_mw * inertia_s;
+  for (std::size_t index = 0; index < source.machines.size(); ++index) {
+    Generator& unit = grid.model.generators[index];
+    const CaseMachine& machine = source.machines[index];
+    const bool has_inertia = machine.is_synchronous && !unit.is_interconnector;
+    unit.inertia_mw_s = has_inertia ? unit.capacity_mw * inertia_s : 0;
+    if (!machine.is_synchronous || !machine.can_raise_output) {
+      unit.governor_gain_mw_per_hz = 0;
+    }
   }
   add_itemized_note(
-      grid.notes, "Derived: the dynamics, which a case does not have",
-      {fmt::format("nominal frequency {} Hz, security limit {} Hz, under-frequency stages {} Hz",
-                   frequency.nominal_hz, frequency.security_limit_hz,
-                   fmt::join(frequency.underfrequency_stages_hz, ", ")),
+      grid.notes, "Derived: the dynamics, which only a DYR file could give",
+      {describe_frequency_limits(frequency),
        fmt::format("inertia constant {} s on PMAX, participation in proportion to PG", inertia_s),
        fmt::format(
            "droop {} pu, governor time constant {} s and fast fraction {}, load damping {} pu",
@@ -118,15 +138,27 @@ void set_dynamics(ImportedGrid& grid, bool is_stressed) {
 
 }  // namespace
 
-std::optional<std::uint32_t> derive_generation(ImportedGrid& grid, const MatpowerCase& source,
+std::string describe_frequency_limits(const FrequencyModel& frequency) {
+  return fmt::format("nominal frequency {} Hz, security limit {} Hz, under-frequency stages {} Hz",
+                     frequency.nominal_hz, frequency.security_limit_hz,
+                     fmt::join(frequency.underfrequency_stages_hz, ", "));
+}
+
+std::optional<std::uint32_t> derive_generation(ImportedGrid& grid, const GridCase& source,
                                                const ImportOptions& options) {
-  convert_interconnectors(grid, source, options.overrides.interconnector_rows);
-  set_dynamics(grid, options.is_stressed);
+  convert_interconnectors(grid, source, options.overrides);
+  const bool has_dynamics = !options.overrides.dynamics_file.empty();
+  if (!has_dynamics) {
+    set_dynamics(grid, source, options.is_stressed);
+  }
   const double load_mw = compute_load_mw(grid.model);
   derive_dispatch(grid, source);
   const std::vector<std::uint32_t> units = list_units_by_output(grid.model);
   if (units.empty() || load_mw <= 0) {
     throw InputError("the main island needs load, and a generator in service with a positive PG");
+  }
+  if (has_dynamics) {
+    derive_dynamics(grid, source, options.overrides);
   }
   if (options.is_stressed && units.size() > 1 && !options.omits_contingencies) {
     return merge_units(grid, units);

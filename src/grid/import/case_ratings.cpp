@@ -53,7 +53,7 @@ void rate_unrated_branches(ImportedGrid& grid, std::span<const double> base_mw,
 
 }  // namespace
 
-void derive_ratings(ImportedGrid& grid, const MatpowerCase& source,
+void derive_ratings(ImportedGrid& grid, const GridCase& source,
                     std::optional<std::uint32_t> interconnector, const ImportOptions& options) {
   GridModel& model = grid.model;
   const PowerFlow base(model, Topology(model));

@@ -26,11 +26,10 @@ constexpr double regulated_bus_type = 2;
 constexpr double reference_bus_type = 3;
 constexpr double isolated_bus_type = 4;
 constexpr std::size_t max_row_count = 200'000;
-constexpr std::array<Column, 3> rating_columns = {{{"RATE_A", 6}, {"RATE_B", 7}, {"RATE_C", 8}}};
 
 /// Some tools write a tap ratio of 1 for a line, or one that converts between two nominal voltages
 /// of the same level. Such a line has charging, and a transformer has none.
-bool is_transformer(const MatpowerBus& from, const MatpowerBus& to, double tap_ratio,
+bool is_transformer(const CaseBus& from, const CaseBus& to, double tap_ratio,
                     double phase_shift_rad, double charging_pu) {
   constexpr double max_ratio_within_level = 1.1;
   const auto [low_kv, high_kv] = std::minmax(from.base_kv, to.base_kv);
@@ -54,7 +53,7 @@ class CaseReader {
   CaseReader(std::string_view text, std::string_view source_name)
       : source_name_(source_name), fields_(parse_matlab_fields(text, source_name)) {}
 
-  MatpowerCase read() {
+  GridCase read() {
     check_version();
     const MatlabRow& base_row = get_rows("baseMVA").front();
     result_.base_mva = read_finite(base_row, {"baseMVA", 1});
@@ -63,21 +62,19 @@ class CaseReader {
     }
     std::ranges::for_each(get_rows("bus"), [&](const auto& row) { read_bus(row); });
     read_bus_names();
-    std::ranges::for_each(get_rows("gen"), [&](const auto& row) { read_generator(row); });
-    std::ranges::for_each(get_rows("branch"), [&](const auto& row) { read_branch(row); });
+    CaseLimits limits(result_);
+    std::ranges::for_each(get_rows("gen"), [&](const auto& row) { read_generator(row, limits); });
+    std::ranges::for_each(get_rows("branch"), [&](const auto& row) { read_branch(row, limits); });
     if (has_rows("dcline")) {
       std::ranges::for_each(get_rows("dcline"), [&](const auto& row) { read_dc_line(row); });
     }
+    limits.add_notes();
     add_notes();
     return std::move(result_);
   }
 
  private:
   void add_notes() {
-    add_itemized_note(result_.notes, "Ignored: ratings that are placeholders", placeholders_);
-    add_itemized_note(result_.notes,
-                      "Changed: PMAX is a placeholder or below PG, so it becomes MBASE or PG",
-                      raised_capacities_);
     add_itemized_note(result_.notes, "Changed: PT of a DC line becomes PF less its losses",
                       changed_deliveries_);
     const std::set<std::string_view> known = {"version", "baseMVA", "bus",   "bus_name",
@@ -162,12 +159,6 @@ class CaseReader {
     return std::clamp(read_number(row, column), -1e9, 1e9);
   }
 
-  /// 0 for no limit.
-  double read_limit(const MatlabRow& row, Column column) const {
-    const double value = read_number(row, column);
-    return value > 0 && value <= 1e9 ? value : 0;
-  }
-
   BusIndex read_bus_index(const MatlabRow& row, Column column) const {
     const double number = read_finite(row, column);
     const auto entry = bus_indices_.find(number);
@@ -186,12 +177,14 @@ class CaseReader {
     const bool is_isolated = type == isolated_bus_type;
     const double shunt_mw = read_finite(row, {"GS", 5});
     const double load_mw = read_finite(row, {"PD", 3}) + shunt_mw;
-    total_load_mw_ += is_isolated ? 0 : std::max(load_mw, 0.0);
+    if (load_mw != 0 && !is_isolated) {
+      result_.loads.push_back({static_cast<BusIndex>(result_.buses.size()), load_mw});
+    }
     result_.ac.buses.push_back(
         {load_mw, read_finite(row, {"QD", 4}), shunt_mw, read_finite(row, {"BS", 6})});
     result_.buses.push_back(
         {.name = fmt::format("Bus {}", number),
-         .load_mw = is_isolated ? 0 : load_mw,
+         .number = number,
          .base_kv = read_finite(row, {"BASE_KV", 10}),
          .area = read_finite(row, {"BUS_AREA", 7}),
          .zone = read_finite(row, {"ZONE", 11}),
@@ -226,14 +219,6 @@ class CaseReader {
     }
   }
 
-  void add_generator(Generator generator, double min_output_mw = 0, const AcGenerator& data = {}) {
-    generator.capacity_mw = std::max(generator.capacity_mw, generator.output_mw);
-    generator.is_in_service = generator.is_in_service && !result_.buses[generator.bus].is_isolated;
-    result_.generators.push_back(generator);
-    result_.min_output_mw.push_back(min_output_mw);
-    result_.ac.generators.push_back(data);
-  }
-
   AcGenerator read_reactive_data(const MatlabRow& row) const {
     const double max_mvar = read_clamped(row, {"QMAX", 4});
     const double min_mvar = read_clamped(row, {"QMIN", 5});
@@ -247,31 +232,15 @@ class CaseReader {
     return {0, fixed_mvar, fixed_mvar};
   }
 
-  /// 0 unless the case states it: MBASE defaults to baseMVA.
-  double read_machine_base(const MatlabRow& row) const {
-    const double base_mva = read_limit(row, {"MBASE", 7});
-    return base_mva == result_.base_mva || is_placeholder(base_mva) ? 0 : base_mva;
-  }
-
-  void read_generator(const MatlabRow& row) {
-    const double base_mva = read_machine_base(row);
-    const double max_mw = read_number(row, {"PMAX", 9});
-    const double min_mw = row.cells.size() < 10 ? 0 : read_number(row, {"PMIN", 10});
-    const auto is_given = [&](double limit_mw) {
-      return !is_placeholder_output_limit(limit_mw, base_mva, total_load_mw_);
-    };
-    const double assumed_max_mw = base_mva <= 2 * total_load_mw_ ? base_mva : 0;
-    add_generator({.bus = read_bus_index(row, {"GEN_BUS", 1}),
-                   .output_mw = read_finite(row, {"PG", 2}),
-                   .capacity_mw = is_given(max_mw) ? std::max(max_mw, 0.0) : assumed_max_mw,
-                   .is_in_service = read_finite(row, {"GEN_STATUS", 8}) > 0},
-                  is_given(min_mw) ? min_mw : 0, read_reactive_data(row));
-    const Generator& unit = result_.generators.back();
-    if (unit.capacity_mw != std::max(max_mw, 0.0)) {
-      raised_capacities_.push_back(fmt::format(
-          "{}: {} MW becomes {}", result_.describe_generator(result_.generators.size() - 1), max_mw,
-          unit.capacity_mw));
-    }
+  void read_generator(const MatlabRow& row, CaseLimits& limits) {
+    const StatedLimits stated{.max_mw = read_number(row, {"PMAX", 9}),
+                              .min_mw = row.cells.size() < 10 ? 0 : read_number(row, {"PMIN", 10}),
+                              .machine_base_mva = read_number(row, {"MBASE", 7})};
+    result_.add_generator({.bus = read_bus_index(row, {"GEN_BUS", 1}),
+                           .output_mw = read_finite(row, {"PG", 2}),
+                           .is_in_service = read_finite(row, {"GEN_STATUS", 8}) > 0},
+                          {}, read_reactive_data(row));
+    limits.set_output_limits(stated);
   }
 
   /// PT is a result of a power flow, so it counts only in a row without the loss coefficients.
@@ -305,13 +274,13 @@ class CaseReader {
           fmt::format("{} - {}: {} MW becomes {:.1f}", result_.buses[from_bus].name,
                       result_.buses[to_bus].name, stated_mw, delivered_mw));
     }
-    add_generator(terminal);
+    const std::uint32_t sender = result_.add_generator(terminal);
     terminal.bus = to_bus;
     terminal.output_mw = delivered_mw;
-    add_generator(terminal);
+    result_.dc_lines.push_back({sender, result_.add_generator(terminal)});
   }
 
-  void read_branch(const MatlabRow& row) {
+  void read_branch(const MatlabRow& row, CaseLimits& limits) {
     const double tap = read_finite(row, {"TAP", 9});
     Branch branch{.from_bus = read_bus_index(row, {"F_BUS", 1}),
                   .to_bus = read_bus_index(row, {"T_BUS", 2}),
@@ -320,70 +289,30 @@ class CaseReader {
     if (branch.from_bus == branch.to_bus) {
       fail(row.line, "F_BUS and T_BUS are the same bus");
     }
-    branch.is_in_service = read_finite(row, {"BR_STATUS", 11}) > 0 &&
-                           !result_.buses[branch.from_bus].is_isolated &&
-                           !result_.buses[branch.to_bus].is_isolated;
-    result_.branches.push_back(branch);
-    result_.branches.back().emergency_rating_mw = read_emergency_rating(row);
-    result_.is_transformer.push_back(
-        is_transformer(result_.buses[branch.from_bus], result_.buses[branch.to_bus], tap,
-                       branch.phase_shift_rad, read_finite(row, {"BR_B", 5})));
-    result_.ac.branches.push_back(
-        {read_finite(row, {"BR_R", 3}), read_finite(row, {"BR_B", 5}), tap == 0 ? 1 : tap});
-  }
-
-  /// The largest rating of the last branch that is not a placeholder.
-  double read_emergency_rating(const MatlabRow& row) {
-    double lowest_mva = HUGE_VAL;
-    for (const Column column : rating_columns) {
-      if (const double rating_mva = read_limit(row, column); rating_mva > 0) {
-        lowest_mva = std::min(lowest_mva, rating_mva);
-      }
-    }
-    double emergency_mva = 0;
-    for (const Column column : rating_columns) {
-      if (const double rating_mva = read_limit(row, column);
-          is_placeholder_rating(rating_mva, lowest_mva)) {
-        placeholders_.push_back(fmt::format(
-            "{}: {} is {}{}", result_.describe_branch(result_.branches.size() - 1), column.name,
-            rating_mva,
-            is_placeholder(lowest_mva) ? "" : fmt::format(", beside a rating of {}", lowest_mva)));
-      } else {
-        emergency_mva = std::max(emergency_mva, rating_mva);
-      }
-    }
-    return emergency_mva;
+    branch.is_in_service = read_finite(row, {"BR_STATUS", 11}) > 0;
+    const double charging_pu = read_finite(row, {"BR_B", 5});
+    result_.add_branch(
+        branch, {read_finite(row, {"BR_R", 3}), charging_pu, tap == 0 ? 1 : tap},
+        branch.reactance_pu == 0 ||
+            is_transformer(result_.buses[branch.from_bus], result_.buses[branch.to_bus], tap,
+                           branch.phase_shift_rad, charging_pu));
+    const auto read_rating = [&](Column column) {
+      return StatedRating{column.name, read_number(row, column)};
+    };
+    limits.set_rating(std::array{read_rating({"RATE_A", 6}), read_rating({"RATE_B", 7}),
+                                 read_rating({"RATE_C", 8})});
   }
 
   std::string_view source_name_;
   MatlabFields fields_;
   std::map<double, BusIndex> bus_indices_;
-  MatpowerCase result_;
-  std::vector<std::string> placeholders_;
-  std::vector<std::string> raised_capacities_;
+  GridCase result_;
   std::vector<std::string> changed_deliveries_;
-  double total_load_mw_ = 0;
 };
 
 }  // namespace
 
-std::string MatpowerCase::describe_branch(std::size_t index) const {
-  return fmt::format("mpc.branch row {} ({} - {})", index + 1, buses[branches[index].from_bus].name,
-                     buses[branches[index].to_bus].name);
-}
-
-std::string MatpowerCase::describe_generator(std::size_t index) const {
-  return fmt::format("mpc.gen row {} ({})", index + 1, buses[generators[index].bus].name);
-}
-
-void add_itemized_note(std::vector<std::string>& notes, std::string_view summary,
-                       const std::vector<std::string>& items) {
-  if (!items.empty()) {
-    notes.push_back(fmt::format("{} ({}):\n  {}", summary, items.size(), fmt::join(items, "\n  ")));
-  }
-}
-
-MatpowerCase parse_matpower_case(std::string_view text, std::string_view source_name) {
+GridCase parse_matpower_case(std::string_view text, std::string_view source_name) {
   return CaseReader(text, source_name).read();
 }
 

@@ -14,7 +14,9 @@
 #include "base/files.hpp"
 #include "controller/iec104/server_config.hpp"
 #include "grid/grid_file.hpp"
-#include "grid/import/matpower_import.hpp"
+#include "grid/import/case_import.hpp"
+#include "grid/import/psse/psse_record.hpp"
+#include "grid/import/psse/raw_case.hpp"
 #include "grid/measurement_points.hpp"
 #include "net/goose/standard_mapping.hpp"
 #include "net/goose/station_lan_file.hpp"
@@ -22,6 +24,7 @@
 #include "sim/scenario/scenario.hpp"
 #include "tests/fuzz/targets/file_target.hpp"
 #include "tests/fuzz/targets/sample_data.hpp"
+#include "tests/support/raw_case_text.hpp"
 
 namespace ras::fuzz {
 namespace {
@@ -141,10 +144,16 @@ std::vector<FuzzTarget> list_file_targets() {
   return {make_file_target(
               "matpower",
               [](const Path& path) {
-                import_matpower_case(path, {12, 3, 2, std::filesystem::file_size(path) % 2 == 0});
+                import_case(path, {12, 3, 2, std::filesystem::file_size(path) % 2 == 0});
               },
               [] {
                 return Texts{matpower_text, std::string(matpower_text) + "\n"};
+              }),
+          make_file_target(
+              "raw",
+              [](const Path& path) { parse_raw_case(read_psse_file(path, "UTF-8"), "case.raw"); },
+              [] {
+                return Texts{RawCaseText(33).format_text(), RawCaseText(35).format_text()};
               }),
           make_file_target("grid", load_grid, [] { return Texts{format_grid(get_sample_grid())}; }),
           make_file_target(

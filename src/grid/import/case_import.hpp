@@ -1,6 +1,6 @@
 #pragma once
 
-// Import of a MATPOWER case. docs/reference/grids.md describes each derivation.
+// Import of a MATPOWER or PSS/E case. docs/reference/grids.md describes each derivation.
 
 #include <filesystem>
 
@@ -13,11 +13,20 @@ struct CaseOverrides {
   static constexpr double min_nominal_hz = 10;
   static constexpr double max_nominal_hz = 100;
 
-  double nominal_hz = 50;
+  /// Absent for the value of the case, or 50 if it has none.
+  std::optional<double> nominal_hz;
   /// Rows of mpc.gen, from 1, that become interconnectors.
   std::vector<std::uint32_t> interconnector_rows;
   /// Gives each branch that the case loads above 95% a margin.
   bool raises_ratings = false;
+  /// The asset keys of the machines of a RAW case that become interconnectors.
+  std::vector<std::string> interconnector_keys;
+  /// Of a RAW file and its DYR file, as a name that iconv knows.
+  std::string encoding = "UTF-8";
+  /// The register that assigns buses to substations and zones, or empty.
+  std::string substations_file;
+  /// The DYR file of a RAW case, or empty.
+  std::string dynamics_file;
 
   bool operator==(const CaseOverrides&) const = default;
 };
@@ -35,6 +44,8 @@ struct ImportOptions {
   /// The caller adds the contingencies, so none is derived.
   bool omits_contingencies = false;
   CaseOverrides overrides;
+  /// Of overrides.substations_file.
+  std::string csv_encoding = "UTF-8";
 };
 
 struct ImportedGrid {
@@ -45,7 +56,8 @@ struct ImportedGrid {
   bool has_derived_zones = false;
 };
 
-/// Throws InputError naming the file and line.
-ImportedGrid import_matpower_case(const std::filesystem::path& path, const ImportOptions& options);
+/// A file with the extension .raw is read as PSS/E's, and any other as MATPOWER's. Throws
+/// InputError naming the file and line.
+ImportedGrid import_case(const std::filesystem::path& path, const ImportOptions& options);
 
 }  // namespace ras

@@ -1,0 +1,1 @@
+ras_add_tool(ras-bench-nadir main.cpp ras_grid)

@@ -21,6 +21,7 @@ constexpr int signal_status_base = 128;
 
 struct Arguments {
   std::string scenario;
+  std::string deployment;
   std::string output_directory = "ras-sim-output";
   std::optional<std::uint64_t> seed;
   std::vector<std::filesystem::path> run_directories;
@@ -66,9 +67,11 @@ class CommandLine {
   }
 
   Scenario load_chosen_scenario() const {
+    const bool is_demo = arguments_.scenario.empty() && arguments_.deployment.empty();
     Scenario scenario =
-        load_scenario(arguments_.scenario.empty() ? choose_demo_scenario()
-                                                  : std::filesystem::path(arguments_.scenario));
+        load_scenario(is_demo ? choose_demo_scenario() : std::filesystem::path(arguments_.scenario),
+                      arguments_.deployment);
+    check_output_directory(scenario, arguments_.output_directory);
     scenario.seed = arguments_.seed.value_or(scenario.seed);
     timing::configure(scenario.timing);
     return scenario;
@@ -103,6 +106,11 @@ class CommandLine {
           ->add_option("-o,--output-directory", arguments_.output_directory,
                        "Holds the records and the nodes' files")
           ->capture_default_str();
+    }
+    for (auto* const command : {run, up}) {
+      command->add_option(
+          "--deployment", arguments_.deployment,
+          "Rehearse the grid, settings and timing of this directory from `rasctl init`");
     }
     for (auto* const command : {run, demo, up}) {
       command->add_option("--seed", arguments_.seed, "Replaces the scenario's seed")

@@ -114,6 +114,9 @@ bool run_one_scenario(const Options& options) {
   const Scenario scenario = options.scenario_file.empty()
                                 ? make_scenario(options, options.first_seed)
                                 : load_scenario(options.scenario_file);
+  if (!options.output_directory.empty()) {
+    check_output_directory(scenario, options.output_directory);
+  }
   timing::configure(scenario.timing);
   const SimulatedRun run =
       simulate_scenario(scenario, {options.is_verbose, options.thread_count.value_or(1)});

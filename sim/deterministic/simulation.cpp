@@ -3,6 +3,7 @@
 #include "arming/reporting/table_json.hpp"
 #include "base/time_units.hpp"
 #include "controller/api/event_report.hpp"
+#include "grid/retirement.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "sim/audit/promise_checks.hpp"
 #include "sim/deterministic/controller_process.hpp"
@@ -81,10 +82,8 @@ void record_tables(World& world) {
 }
 
 void play_scenario(World& world) {
-  if (!wait_until(world, [&] {
-        return world.armed_nodes.size() ==
-               world.plan.get_node_count() - world.plan.controller_count;
-      })) {
+  const std::size_t field_node_count = list_active_field_nodes(world.model).size();
+  if (!wait_until(world, [&] { return world.armed_nodes.size() == field_node_count; })) {
     throw InputError("{}: the substations were not armed after {} s", world.scenario.path.string(),
                      start_timeout / 1s);
   }

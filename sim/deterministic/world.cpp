@@ -25,7 +25,7 @@ World::World(const Scenario& played_scenario, bool prints_steps)
       model(*shared_model),
       plan(make_address_plan(model, scenario.controller_count)),
       layout(make_scheme_layout(model, scenario.controller_count)),
-      initial_settings(make_default_settings(model)),
+      initial_settings(make_initial_settings(scenario, model)),
       provisioned_default(provision_default(model, initial_settings)),
       network(*this),
       plant(*this) {
@@ -36,8 +36,10 @@ World::World(const Scenario& played_scenario, bool prints_steps)
     } else {
       processes.push_back(std::make_unique<FieldProcess>(*this, node));
     }
-    scheduler.schedule_after(random.draw_duration(0ms, 300ms),
-                             [this, index] { processes[index]->start(); });
+    if (!is_retired(model, node)) {
+      scheduler.schedule_after(random.draw_duration(0ms, 300ms),
+                               [this, index] { processes[index]->start(); });
+    }
   }
 }
 

@@ -160,10 +160,12 @@ void EquipmentControl::corrupt_telemetry(double percent, Corruption kind) {
 }
 
 void EquipmentControl::set_telemetry(double telemetry_per_s) {
-  const std::vector<double> rates = compute_telemetry_rates(model_.feeders.size(), telemetry_per_s,
-                                                            config_.telemetry_skew, config_.seed);
-  for (FeederId feeder = 0; feeder < rates.size(); ++feeder) {
-    shared_.get_feeders()[feeder].messages_per_s = rates[feeder];
+  const std::vector<double> rates =
+      compute_telemetry_rates(std::ranges::count(model_.feeders, false, &Feeder::is_retired),
+                              telemetry_per_s, config_.telemetry_skew, config_.seed);
+  auto rate = rates.begin();
+  for (FeederId feeder = 0; feeder < model_.feeders.size(); ++feeder) {
+    shared_.get_feeders()[feeder].messages_per_s = model_.feeders[feeder].is_retired ? 1 : *rate++;
   }
 }
 

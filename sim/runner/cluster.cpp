@@ -107,7 +107,7 @@ void Cluster::start_processes() {
 
 // The first tables arm nothing at substations that were silent or degraded at their snapshot.
 void Cluster::wait_until_armed() {
-  const std::size_t node_count = deployment_.get_plan().get_node_count();
+  const std::size_t node_count = deployment_.count_local_nodes();
   require_start_up([&] { return nodes_.get_started_count() == node_count; }, "every node to start");
   TimePoint complete_at = read_wall_clock() + telemetry_completion_time;
   print_line("Started {} processes; waiting for a table made from complete telemetry",
@@ -142,7 +142,7 @@ void Cluster::require_start_up(const std::function<bool()>& condition,
   if (!wait_until(condition, start_up_timeout)) {
     throw std::runtime_error(fmt::format(
         "waited {} s for {}: of {} nodes, {} have started and {} are armed; see log.jsonl",
-        start_up_timeout / 1s, expectation, deployment_.get_plan().get_node_count(),
+        start_up_timeout / 1s, expectation, deployment_.count_local_nodes(),
         nodes_.get_started_count(), monitor_.get_armed_count()));
   }
 }

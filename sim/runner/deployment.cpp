@@ -12,6 +12,7 @@
 #include "sim/emulator/placement.hpp"
 #include "sim/equipment/record_file.hpp"
 #include "sim/runner/console_output.hpp"
+#include "sim/scenario/commissioned_scheme.hpp"
 
 namespace ras::sim {
 namespace {
@@ -33,6 +34,13 @@ GridModel import_grid(const Scenario& scenario) {
     print_line("{}: {}", scenario.case_path->filename().string(), note);
   }
   return std::move(imported.model);
+}
+
+GridModel copy_commissioned_grid(const CommissionedScheme& scheme) {
+  for (const std::string& note : scheme.notes) {
+    print_line("{}", note);
+  }
+  return scheme.grid;
 }
 
 GridModel generate_scenario_grid(const Scenario& scenario) {
@@ -66,11 +74,17 @@ StationLanConfig make_station_lan(const GridModel& grid, const AddressPlan& plan
 }  // namespace
 
 GridModel build_grid(const Scenario& scenario) {
-  GridModel grid = scenario.case_path ? import_grid(scenario) : generate_scenario_grid(scenario);
+  GridModel grid = scenario.scheme      ? copy_commissioned_grid(*scenario.scheme)
+                   : scenario.case_path ? import_grid(scenario)
+                                        : generate_scenario_grid(scenario);
   for (const Step& step : scenario.steps) {
     check_step_ids(step, grid, scenario.controller_count);
   }
   return grid;
+}
+
+Settings make_initial_settings(const Scenario& scenario, const GridModel& grid) {
+  return scenario.scheme ? scenario.scheme->settings : make_default_settings(grid);
 }
 
 AddressPlan make_address_plan(const GridModel& grid, std::uint32_t controller_count,
@@ -111,8 +125,8 @@ Deployment::Deployment(const Scenario& scenario, const GridModel& grid,
              scenario.controller_count, get_plan().detector_count, grid.substations.size(),
              grid.feeders.size(), scenario.seed);
   write_grid_records(grid, output.get_path());
-  credentials_ =
-      provision_deployment(grid, make_default_settings(grid), make_deployment_plan(), get_path());
+  credentials_ = provision_deployment(grid, make_initial_settings(scenario, grid),
+                                      make_deployment_plan(), get_path());
   if (part_) {
     // Each host has its own token. With a revision, the newest file would revoke the others.
     UsersFile users = load_deployment_users(get_path());
@@ -130,6 +144,9 @@ DeploymentPlan Deployment::make_deployment_plan() const {
   DeploymentPlan deployment{.timing = scenario_.timing};
   for (std::uint32_t number = 0; number < get_plan().get_node_count(); ++number) {
     const NodeId node = get_plan().get_node(number);
+    if (is_retired(grid_, node)) {
+      continue;
+    }
     deployment.nodes.push_back({node, get_plan().make_wan_config(node, !unicast_rate)});
     deployment.nodes.back().wan.unicast_rate_mbit_s =
         unicast_rate.value_or(default_unicast_rate_mbit_s);

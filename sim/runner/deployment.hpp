@@ -4,6 +4,7 @@
 
 #include "admin/client/api_client.hpp"
 #include "admin/provisioning/provisioning.hpp"
+#include "grid/retirement.hpp"
 #include "sim/emulator/emulator.hpp"
 #include "sim/equipment/equipment_config.hpp"
 #include "sim/runner/output_directory.hpp"
@@ -14,6 +15,8 @@ namespace ras::sim {
 
 /// Generates or imports the scenario's grid, and checks the steps against it. Throws InputError.
 GridModel build_grid(const Scenario& scenario);
+
+Settings make_initial_settings(const Scenario& scenario, const GridModel& grid);
 
 AddressPlan make_address_plan(const GridModel& grid, std::uint32_t controller_count,
                               std::uint16_t base_port = 0);
@@ -43,8 +46,9 @@ class Deployment {
   const AddressPlan& get_plan() const { return emulator_.plan; }
   const EmulatorConfig& get_emulator_config() const { return emulator_; }
   const InitialCredentials& get_credentials() const { return credentials_; }
+  /// Whether this host runs the node. None runs a retired one.
   bool is_local(NodeId node) const {
-    return emulator_.hosts.is_local(get_plan().get_node_number(node));
+    return !is_retired(grid_, node) && emulator_.hosts.is_local(get_plan().get_node_number(node));
   }
   std::size_t count_local_nodes(std::optional<Role> role = {}) const;
 

@@ -87,6 +87,7 @@ std::vector<std::string> LoadMeter::find_shortfalls(const ClassStatistics& telem
   bool were_substations_up = true;
   for (NodeId node{Role::substation, 0}; node.index < plan.get_count(node.role); ++node.index) {
     were_substations_up &=
+        is_retired(cluster_.get_deployment().get_grid(), node) ||
         cluster_.get_availability().is_up_throughout(node, start_time_, rate_changed_at_);
   }
   const double carried_count =

@@ -92,7 +92,7 @@ void NodeControl::handle_crash(NodeId node) {
 std::set<NodeId> NodeControl::list_down_nodes() const {
   std::set<NodeId> nodes;
   for (std::uint32_t number = 0; number < deployment_.get_plan().get_node_count(); ++number) {
-    if (deployment_.get_emulator_config().hosts.is_local(number) &&
+    if (deployment_.is_local(deployment_.get_plan().get_node(number)) &&
         (!supervisor_.should_run(number) || supervisor_.is_paused(number))) {
       nodes.insert(deployment_.get_plan().get_node(number));
     }

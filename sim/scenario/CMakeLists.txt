@@ -1,1 +1,1 @@
-ras_add_library(ras_scenario ras_audit ras_base ras_config ras_toml_file)
+ras_add_library(ras_scenario ras_arming ras_audit ras_base ras_config ras_provisioning ras_toml_file)

@@ -6,6 +6,8 @@
 #include <numeric>
 #include <random>
 
+#include "grid/retirement.hpp"
+
 namespace ras::sim {
 namespace {
 
@@ -147,6 +149,7 @@ std::vector<NodeId> NodeResolver::resolve_nodes(const NodeSelectors& selectors,
   for (const NodeSelector& selector : selectors) {
     add_nodes(selector, state, nodes);
   }
+  std::erase_if(nodes, [&](NodeId node) { return is_retired(grid_, node); });
   return {nodes.begin(), nodes.end()};
 }
 

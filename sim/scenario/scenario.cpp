@@ -2,6 +2,9 @@
 
 #include "admin/config/scheme_file.hpp"
 #include "admin/config/timing_keys.hpp"
+#include "base/csv/csv_table.hpp"
+#include "base/time_units.hpp"
+#include "sim/scenario/commissioned_scheme.hpp"
 #include "sim/scenario/step_parser.hpp"
 
 namespace ras::sim {
@@ -14,10 +17,52 @@ void read_count(const TomlValue& table, std::string_view key, Integer max, Integ
   }
 }
 
+bool is_grid_file(const std::filesystem::path& path) {
+  return fold_name(path.extension().string()) == ".json";
+}
+
+/// Also gives the scenario the defaults that suit the scheme. given_deployment replaces the keys.
+void load_scheme(const std::optional<TomlValue>& table,
+                 const std::filesystem::path& given_deployment, Scenario& scenario) {
+  const auto find_key = [&](std::string_view key) {
+    return table ? table->find(key) : std::nullopt;
+  };
+  const auto find_path = [&](std::string_view key) {
+    const auto value = find_key(key);
+    return value ? value->as_path() : std::filesystem::path();
+  };
+  const auto deployment = given_deployment.empty() ? find_path("deployment") : given_deployment;
+  const auto grid_file = is_grid_file(find_path("case")) ? find_path("case") : "";
+  if (deployment.empty() && grid_file.empty()) {
+    if (const auto settings = find_key("settings")) {
+      settings->throw_error("applies only with deployment, or with a grid file as case");
+    }
+    return;
+  }
+  if (given_deployment.empty() && scenario.case_path && grid_file.empty()) {
+    find_key("case")->throw_error("must be a .json grid file with deployment");
+  }
+  scenario.scheme = std::make_shared<const CommissionedScheme>(
+      load_commissioned_scheme(deployment, grid_file, find_path("settings")));
+  constexpr double rated_feeder_rate_per_s = 10;
+  scenario.grid_size.feeder_count = static_cast<std::uint32_t>(
+      std::ranges::count(scenario.scheme->grid.feeders, false, &Feeder::is_retired));
+  scenario.telemetry_per_s =
+      std::min(scenario.telemetry_per_s, rated_feeder_rate_per_s * scenario.grid_size.feeder_count);
+  scenario.controller_count = scenario.scheme->controller_count.value_or(scenario.controller_count);
+  if (const auto& timing = scenario.scheme->timing) {
+    scenario.timing = *timing;
+    scenario.network.max_delay_ms = to_milliseconds(timing->max_delay);
+    scenario.network.min_delay_ms =
+        std::min(scenario.network.min_delay_ms, scenario.network.max_delay_ms);
+  }
+}
+
 void parse_grid_table(const TomlValue& table, Scenario& scenario) {
   table.check_keys({"substations", "zones", "feeders", "contingencies", "radial_ties",
                     "load_drift_percent_per_s", "dispatched_pickup", "case", "stressed",
-                    "nominal_hz", "dynamics", "case_encoding", "substation_register"});
+                    "nominal_hz", "dynamics", "case_encoding", "substation_register", "deployment",
+                    "settings"});
   scenario.grid_location = table.get_location();
   read_count(table, "substations", 30'000U, scenario.grid_size.substation_count);
   read_count(table, "zones", 1'000U, scenario.grid_size.zone_count);
@@ -41,8 +86,8 @@ void parse_grid_table(const TomlValue& table, Scenario& scenario) {
   }
   const auto find_case_key = [&](std::string_view key) {
     auto value = table.find(key);
-    if (value && !scenario.case_path) {
-      value->throw_error("applies only with case");
+    if (value && (!scenario.case_path || is_grid_file(*scenario.case_path))) {
+      value->throw_error("applies only with case, and not to a grid file");
     }
     return value;
   };
@@ -65,14 +110,16 @@ void parse_grid_table(const TomlValue& table, Scenario& scenario) {
 }
 
 void parse_system_table(const TomlValue& table, Scenario& scenario) {
-  scenario.timing = parse_timing_keys(table, {"controllers", "telemetry_per_s", "telemetry_skew"});
+  if (scenario.scheme && scenario.scheme->timing) {
+    // The others are the deployment's.
+    table.check_keys({"telemetry_per_s", "telemetry_skew"});
+  } else {
+    scenario.timing =
+        parse_timing_keys(table, {"controllers", "telemetry_per_s", "telemetry_skew"});
+  }
   read_count(table, "controllers", max_controller_count, scenario.controller_count);
   if (const auto rate = table.find("telemetry_per_s")) {
     scenario.telemetry_per_s = parse_telemetry_rate(*rate);
-  }
-  if (scenario.timing.telemetry_period > 1s) {
-    scenario.telemetry_per_s = scenario.grid_size.feeder_count *
-                               static_cast<double>(1.0s / scenario.timing.telemetry_period);
   }
   if (const auto skew = table.find("telemetry_skew")) {
     scenario.telemetry_skew = skew->as_number(0, 10);
@@ -137,7 +184,8 @@ void parse_steps(const TomlValue& root, Scenario& scenario) {
   check_step_order(scenario.steps);
 }
 
-Scenario parse_root(const TomlValue& root, const std::filesystem::path& path) {
+Scenario parse_root(const TomlValue& root, const std::filesystem::path& path,
+                    const std::filesystem::path& deployment = {}) {
   root.check_keys({"duration_s", "seed", "grid", "system", "network", "expect", "step"});
 
   Scenario scenario;
@@ -153,8 +201,13 @@ Scenario parse_root(const TomlValue& root, const std::filesystem::path& path) {
   if (const auto table = root.find("grid")) {
     parse_grid_table(*table, scenario);
   }
+  load_scheme(root.find("grid"), deployment, scenario);
   if (const auto table = root.find("system")) {
     parse_system_table(*table, scenario);
+  }
+  if (scenario.timing.telemetry_period > 1s) {
+    scenario.telemetry_per_s = scenario.grid_size.feeder_count *
+                               static_cast<double>(1.0s / scenario.timing.telemetry_period);
   }
   if (const auto table = root.find("network")) {
     parse_network_keys(table->check_keys(get_network_keys())).apply_to(scenario.network);
@@ -168,8 +221,12 @@ Scenario parse_root(const TomlValue& root, const std::filesystem::path& path) {
 
 }  // namespace
 
-Scenario load_scenario(const std::filesystem::path& path) {
-  return parse_root(TomlFile(path).get_root(), path);
+Scenario load_scenario(const std::filesystem::path& path, const std::filesystem::path& deployment) {
+  if (path.empty()) {
+    const toml::table root{{"duration_s", 1}};
+    return parse_root({root, "the default scenario"}, "scenario", deployment);
+  }
+  return parse_root(TomlFile(path).get_root(), path, deployment);
 }
 
 Scenario parse_scenario(std::string_view text, const std::filesystem::path& path) {

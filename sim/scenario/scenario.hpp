@@ -12,6 +12,9 @@
 
 namespace ras::sim {
 
+/// Defined in sim/scenario/commissioned_scheme.hpp.
+struct CommissionedScheme;
+
 struct Scenario {
   std::filesystem::path path;
   Duration duration{};
@@ -25,6 +28,8 @@ struct Scenario {
   /// False imports the case as an operator would.
   bool is_case_stressed = true;
   CaseOverrides case_overrides;
+  /// Null unless a deployment or a grid file replaces the generated grid.
+  std::shared_ptr<const CommissionedScheme> scheme;
   /// "FILE:LINE" of the [grid] table, for errors.
   std::string grid_location;
 
@@ -47,10 +52,16 @@ struct Scenario {
   std::optional<double> find_unicast_rate_mbit_s() const;
 };
 
-/// Throws InputError, naming the file, line and key.
-Scenario load_scenario(const std::filesystem::path& path);
+/// Throws InputError, naming the file, line and key. deployment, unless it is empty, replaces the
+/// file's grid. Then path may be empty, for a scenario with no steps.
+Scenario load_scenario(const std::filesystem::path& path,
+                       const std::filesystem::path& deployment = {});
 /// The same for the text that a file of this path would have.
 Scenario parse_scenario(std::string_view text, const std::filesystem::path& path = "scenario");
+
+/// Throws InputError if the directory contains the scenario's deployment, grid file or settings, or
+/// is within its deployment.
+void check_output_directory(const Scenario& scenario, const std::filesystem::path& directory);
 
 /// Throws InputError if the step names a node, zone, contingency or feeder that does not exist.
 void check_step_ids(const Step& step, const GridModel& grid, std::uint32_t controller_count);

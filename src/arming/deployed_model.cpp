@@ -29,4 +29,16 @@ DeployedModel load_deployed_model(const std::filesystem::path& path) {
   }
 }
 
+Settings load_settings_file(const GridModel& model, const Settings& settings,
+                            const std::filesystem::path& path) {
+  const std::string text = read_file(path);
+  try {
+    const auto document = nlohmann::json::parse(text);
+    return apply_settings_patch(model, settings,
+                                document.contains("settings") ? document["settings"] : document);
+  } catch (const std::exception& error) {
+    throw InputError("{}: {}", path.string(), error.what());
+  }
+}
+
 }  // namespace ras

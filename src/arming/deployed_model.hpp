@@ -22,4 +22,9 @@ std::string format_deployed_model(const DeployedModel& model);
 /// Throws InputError naming the file.
 DeployedModel load_deployed_model(const std::filesystem::path& path);
 
+/// Applies a JSON file to settings: the members to change, or a revision as `GET /settings` has it.
+/// Throws InputError naming the file.
+Settings load_settings_file(const GridModel& model, const Settings& settings,
+                            const std::filesystem::path& path);
+
 }  // namespace ras

@@ -14,15 +14,6 @@
 namespace ras {
 namespace {
 
-Settings load_settings(const GridModel& model, const std::filesystem::path& path) {
-  const std::string text = read_file(path);
-  try {
-    return apply_settings_patch(model, make_default_settings(model), nlohmann::json::parse(text));
-  } catch (const std::exception& error) {
-    throw InputError("{}: {}", path.string(), error.what());
-  }
-}
-
 StoredTable load_provisioned_default(const GridModel& model, const std::filesystem::path& path) {
   const auto details_path = path.parent_path() / file_names::default_table_details;
   const std::string details_text = read_file(details_path);
@@ -55,7 +46,8 @@ ControllerSetup load_controller_setup(const ControllerConfig& config) {
                     .snapshot_threshold_bytes = snapshot_threshold_bytes,
                     .contact_timeout = timing::scale_to_network(raft::Config{}.contact_timeout)},
       .model = model,
-      .initial_settings = load_settings(*model, config.initial_settings_path),
+      .initial_settings =
+          load_settings_file(*model, make_default_settings(*model), config.initial_settings_path),
       .provisioned_default = std::make_shared<const StoredTable>(
           load_provisioned_default(*model, config.node.default_table_path)),
       .is_multicast = config.node.wan.multicast,

@@ -163,7 +163,9 @@ std::vector<FuzzTarget> list_file_targets() {
                     convert_settings_to_json(make_default_settings(get_sample_grid())).dump(),
                     R"({"gains": {"1": 1.2}, "modes": {"0": "test"}})"};
               }),
-          make_file_target("scenario", sim::load_scenario, [] { return Texts{scenario_text}; }),
+          make_file_target(
+              "scenario", [](const Path& path) { sim::load_scenario(path); },
+              [] { return Texts{scenario_text}; }),
           make_file_target("node_file", load_node_file, make_node_texts),
           make_file_target("scheme_file", load_scheme_file, make_scheme_texts),
           make_file_target(

@@ -115,6 +115,11 @@ class FieldEvaluation {
     return feeders;
   }
 
+  /// No unit is armed at a degraded substation.
+  UnitSet list_tripped_units(const std::vector<ContingencyId>& set) const {
+    return get_unit_entry(table_.common, set);
+  }
+
  private:
   static ComputedTable decode_copy(const ComputedTable& computed) {
     return decode_computed_table(make_table_image(computed)).value();
@@ -151,9 +156,18 @@ void print_table(const Arguments& arguments) {
           : ComputedTable{};
   const ComputeOptions options{.default_table = &default_table,
                                .thread_count = arguments.thread_count};
+  const Duration search_start = read_monotonic_clock();
+  const UnitCandidates candidates =
+      arguments.is_default ? UnitCandidates{}
+                           : search_checked_candidates(model, snapshot, settings, options);
+  const std::chrono::duration<double, std::milli> search_time =
+      read_monotonic_clock() - search_start;
+  // The import limit does not rely on units.
+  ComputeOptions unit_options = options;
+  unit_options.unit_candidates = &candidates;
   ComputedTable computed = arguments.is_default
                                ? default_table
-                               : compute_checked_table(model, snapshot, settings, options);
+                               : compute_checked_table(model, snapshot, settings, unit_options);
   const std::chrono::duration<double, std::milli> elapsed = read_monotonic_clock() - start;
   if (!arguments.is_default) {
     const ImportLimit limit = arguments.skips_import_limit
@@ -169,7 +183,11 @@ void print_table(const Arguments& arguments) {
       document["generator_mw_at_limit"].push_back(unit.mw);
     }
   }
-  document["compute_time_ms"] = elapsed.count();
+  document["compute_time_ms"] = (elapsed - search_time).count();
+  if (!candidates.empty()) {
+    document["unit_search_time_ms"] = search_time.count();
+    document["unit_candidates"] = candidates;
+  }
   document["encoded_bytes"] = measure_sizes(computed);
   if (!arguments.sets_file.empty()) {
     const FieldEvaluation field(model, snapshot, computed, default_table);
@@ -185,9 +203,13 @@ void print_table(const Arguments& arguments) {
          load_json<std::vector<std::vector<ContingencyId>>>(arguments.sets_file)) {
       const std::vector<FeederId> entry = field.list_opened_feeders(set);
       document["entries"].push_back(entry);
+      const UnitSet units = field.list_tripped_units(set);
+      if (!model.trippable_units.empty()) {
+        document["unit_entries"].push_back(units);
+      }
       if (arguments.assesses_sets) {
         check_contingencies(model, set, arguments.sets_file);
-        document["is_secure"].push_back(assess_entry(model, state, set, entry).is_secure());
+        document["is_secure"].push_back(assess_entry(model, state, set, entry, units).is_secure());
       }
     }
   }
@@ -203,7 +225,8 @@ int main(int argc, char** argv) {
   app.add_option("grid", arguments.grid_file, "Grid file (JSON)")->required();
   app.add_option("--settings", arguments.settings_file, "JSON object of the settings to change");
   app.add_option("--sets", arguments.sets_file,
-                 "JSON array of arrays of contingency IDs; adds their feeders as \"entries\"");
+                 "JSON array of arrays of contingency IDs; adds their feeders as \"entries\", and "
+                 "their units as \"unit_entries\"");
   app.add_flag("--assess", arguments.assesses_sets,
                "Adds the result of a power flow of each set as \"is_secure\"")
       ->needs("--sets");

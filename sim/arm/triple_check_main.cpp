@@ -68,6 +68,12 @@ class IndexedTable {
     return feeders;
   }
 
+  UnitSet list_units(const ContingencySet& contingencies) const {
+    return table_.common.units.empty()
+               ? UnitSet{}
+               : get_unit_entry(table_.common, {contingencies.begin(), contingencies.end()});
+  }
+
  private:
   using List = std::pair<const ZoneSection*, const std::vector<ArmedFeeder>*>;
 
@@ -89,14 +95,17 @@ class DenseGrid {
     for (BusIndex bus = 0; bus < model.buses.size(); ++bus) {
       bus_effects_.push_back(make_state({power_flow_.compute_ptdf_column(bus), responses}));
     }
-    for (const Contingency& contingency : model.contingencies) {
-      const std::uint32_t element = contingency.element;
-      const bool is_line = contingency.kind == ContingencyKind::line;
-      element_rows_.push_back(is_line ? element : std::ssize(model.branches) + element);
-      transfers_.push_back(is_line ? (bus_effects_[model.branches[element].from_bus] -
-                                      bus_effects_[model.branches[element].to_bus])
-                                         .eval()
-                                   : (-bus_effects_[model.generators[element].bus]).eval());
+    for (Eigen::Index row = std::ssize(model.branches); const Generator& unit : model.generators) {
+      unit_openings_.push_back({row++, -bus_effects_[unit.bus]});
+    }
+    for (const auto& contingency : model.contingencies) {
+      if (contingency.kind == ContingencyKind::line) {
+        const Branch& branch = model.branches[contingency.element];
+        contingency_openings_.push_back(
+            {contingency.element, bus_effects_[branch.from_bus] - bus_effects_[branch.to_bus]});
+      } else {
+        contingency_openings_.push_back(unit_openings_[contingency.element]);
+      }
     }
     inverse_ratings_ = Eigen::VectorXd::Zero(base_.size());
     for (Eigen::Index index = 0; index < std::ssize(model.branches); ++index) {
@@ -122,23 +131,40 @@ class DenseGrid {
     }
   }
 
-  /// The highest flow after the outages, as a fraction of its rating.
-  double compute_loading(const ContingencySet& triple, Eigen::VectorXd state) const {
-    const std::array rows = {element_rows_[triple[0]], element_rows_[triple[1]],
-                             element_rows_[triple[2]]};
-    Eigen::Matrix3d matrix = Eigen::Matrix3d::Identity();
-    for (Eigen::Index member = 0; member < 3; ++member) {
-      matrix.col(member) -= transfers_[triple[member]](rows);
+  /// The highest flow after the outages and the trips of the units, as a fraction of its rating.
+  double compute_loading(const ContingencySet& triple, const UnitSet& units,
+                         Eigen::VectorXd state) const {
+    std::vector<const Opening*> openings;
+    std::ranges::transform(triple, std::back_inserter(openings),
+                           [&](ContingencyId id) { return &contingency_openings_[id]; });
+    for (const UnitId unit : units) {
+      const Opening& opening = unit_openings_[get_generator_index(unit)];
+      if (std::ranges::count(openings, opening.row, &Opening::row) == 0) {
+        openings.push_back(&opening);
+      }
     }
-    const Eigen::Vector3d amounts_mw = matrix.inverse() * state(rows);
-    state += amounts_mw[0] * transfers_[triple[0]] + amounts_mw[1] * transfers_[triple[1]] +
-             amounts_mw[2] * transfers_[triple[2]];
+    std::vector<Eigen::Index> rows;
+    std::ranges::transform(openings, std::back_inserter(rows), &Opening::row);
+    Eigen::MatrixXd matrix = Eigen::MatrixXd::Identity(std::ssize(rows), std::ssize(rows));
+    for (Eigen::Index index = 0; index < matrix.cols(); ++index) {
+      matrix.col(index) -= openings[index]->transfer(rows);
+    }
+    const Eigen::VectorXd amounts_mw = matrix.partialPivLu().solve(state(rows));
+    for (Eigen::Index index = 0; index < matrix.cols(); ++index) {
+      state += amounts_mw[index] * openings[index]->transfer;
+    }
     state(rows).setZero();
     return amounts_mw.allFinite() ? state.cwiseProduct(inverse_ratings_).cwiseAbs().maxCoeff()
                                   : INFINITY;
   }
 
  private:
+  /// An element's row of the state, and the effect of 1 MW of the transfer that cancels its power.
+  struct Opening {
+    Eigen::Index row = 0;
+    Eigen::VectorXd transfer;
+  };
+
   static Eigen::VectorXd make_state(FlowSolution solution) {
     std::vector<double>& values = solution.branch_flow_mw;
     values.insert(values.end(), solution.generator_output_mw.begin(),
@@ -152,9 +178,9 @@ class DenseGrid {
   Eigen::VectorXd base_;
   Eigen::VectorXd inverse_ratings_;
   std::vector<Eigen::VectorXd> bus_effects_;
-  /// By contingency.
-  std::vector<Eigen::VectorXd> transfers_;
-  std::vector<Eigen::Index> element_rows_;
+  std::vector<Opening> contingency_openings_;
+  /// By generator.
+  std::vector<Opening> unit_openings_;
 };
 
 struct Totals {
@@ -194,7 +220,8 @@ Totals check_triples(const GridModel& model, const OperatingPoint& point,
         std::vector<bool> is_shed = is_shed_by_pair;
         Eigen::VectorXd state = pair_state;
         grid.shed_feeders(table.list_feeders(triple), is_shed, state);
-        const double loading = grid.compute_loading(triple, std::move(state));
+        const double loading =
+            grid.compute_loading(triple, table.list_units(triple), std::move(state));
         parts[first].add({1, 0, loading > 1 ? 1U : 0U, loading});
       }
     }
@@ -224,8 +251,11 @@ int main(int argc, char** argv) {
     ras::Settings settings = ras::make_default_settings(model);
     settings.gain_scale = gain_scale;
     const ras::GridSnapshot snapshot = ras::make_nominal_snapshot(model, load_scale);
+    ras::ComputeOptions options{.thread_count = thread_count};
+    const auto candidates = ras::search_checked_candidates(model, snapshot, settings, options);
+    options.unit_candidates = &candidates;
     const ras::ComputedTable computed =
-        ras::compute_checked_table(model, snapshot, settings, {.thread_count = thread_count});
+        ras::compute_checked_table(model, snapshot, settings, options);
     const ras::Totals totals = ras::check_triples(model, ras::make_operating_point(model, snapshot),
                                                   computed, thread_count);
     fmt::print("{} triples, {} alarmed, {} overloaded and not alarmed; highest loading {:.2f}%\n",

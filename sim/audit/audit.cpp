@@ -48,7 +48,8 @@ RunRecords read_run_records(const std::filesystem::path& directory) {
           read_json_file(file.path(), handle);
         }
       }
-    } else if (const auto path = directory / (kind + ".jsonl"); kind != "drops" || exists(path)) {
+    } else if (const auto path = directory / (kind + ".jsonl");
+               (kind != "drops" && kind != "actuators") || exists(path)) {
       read_json_lines(path, handle);
     }
   };
@@ -71,7 +72,7 @@ Findings check_promises(const RunRecords& run) {
   for (const auto check :
        {check_versions, check_trip_deadlines, check_reports, check_commands, check_shed_totals,
         check_makeups, check_degraded_operation, check_default_sheds, check_history, check_outcomes,
-        check_overfrequency, check_warnings, check_expectations, check_completeness}) {
+        check_overfrequency, check_units, check_warnings, check_expectations, check_completeness}) {
     check({run, sheds, findings});
   }
   return findings;

@@ -28,6 +28,11 @@ std::optional<Version> find_commanded_version(const RunRecords& run, const Loss&
       std::ranges::for_each(trip->alternative_versions, [&](Version other) { ++counts[other]; });
     }
   }
+  for (const UnitCommand& trip : run.unit_commands) {
+    if (trip.loss == &loss && trip.cause == "table" && !trip.is_test) {
+      ++counts[trip.version];
+    }
+  }
   const auto most = std::ranges::max_element(counts, {}, [](auto item) { return item.second; });
   return counts.empty() ? std::nullopt : std::optional(most->first);
 }
@@ -209,6 +214,10 @@ std::vector<ExpectedShed> compute_expected_sheds(const RunRecords& run) {
 
 FeederSet compute_entry(const Table& table, std::span<const Loss* const> losses) {
   return table.rule.compute_entry(list_rule_events(losses));
+}
+
+std::set<UnitId> compute_unit_entry(const Table& table, std::span<const Loss* const> losses) {
+  return table.rule.compute_unit_entry(list_rule_events(losses));
 }
 
 FeederSet compute_full_entry(const Table& table, std::span<const Loss* const> losses) {

@@ -46,7 +46,8 @@ std::vector<ExpectedShed> compute_expected_sheds(const RunRecords& run);
 
 /// The entry of the table for the losses.
 FeederSet compute_entry(const Table& table, std::span<const Loss* const> losses);
-/// The same with no storm budget.
+std::set<UnitId> compute_unit_entry(const Table& table, std::span<const Loss* const> losses);
+/// The same feeders with no storm budget.
 FeederSet compute_full_entry(const Table& table, std::span<const Loss* const> losses);
 /// What the losses would add to that entry if each had the power that the table assumes.
 FeederSet compute_smaller_loss_relief(const Table& table, std::span<const Loss* const> losses);

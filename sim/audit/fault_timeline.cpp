@@ -97,12 +97,16 @@ void FaultTimeline::add_step(const json& step) {
   } else if (action == "set_network") {
     change_network(step, time);
   } else if (action == "jam_breakers") {
-    for (auto& [feeder, jam] : jams_) {
-      jam.set_value(time, false);
-    }
-    for (const FeederId feeder : step.at("feeders")) {
-      jams_[feeder].set_value(time, true);
-    }
+    const auto replace_jams = [&]<typename Id>(std::map<Id, Condition>& jams, const char* key) {
+      for (auto& [id, jam] : jams) {
+        jam.set_value(time, false);
+      }
+      for (const Id id : step.value(key, std::vector<Id>())) {
+        jams[id].set_value(time, true);
+      }
+    };
+    replace_jams(jams_, "feeders");
+    replace_jams(unit_jams_, "units");
   }
 }
 
@@ -174,6 +178,11 @@ bool FaultTimeline::has_controller_clock_error(Interval interval) const {
 bool FaultTimeline::is_jammed(FeederId feeder, Interval interval) const {
   const auto jam = jams_.find(feeder);
   return jam != jams_.end() && jam->second.is_ever_true(interval);
+}
+
+bool FaultTimeline::is_unit_jammed(UnitId unit, Interval interval) const {
+  const auto jam = unit_jams_.find(unit);
+  return jam != unit_jams_.end() && jam->second.is_ever_true(interval);
 }
 
 bool FaultTimeline::has_step(std::initializer_list<std::string_view> actions,

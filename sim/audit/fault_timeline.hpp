@@ -7,6 +7,7 @@
 
 #include "base/ids.hpp"
 #include "base/time.hpp"
+#include "base/unit_id.hpp"
 
 namespace ras::sim::audit {
 
@@ -63,6 +64,7 @@ class FaultTimeline {
   /// Whether the network drops 10% of all packets or more.
   bool has_heavy_loss(Interval interval) const { return has_heavy_loss_.is_ever_true(interval); }
   bool is_jammed(FeederId feeder, Interval interval) const;
+  bool is_unit_jammed(UnitId unit, Interval interval) const;
   bool has_step(std::initializer_list<std::string_view> actions, Interval interval) const;
 
   /// In ascending order.
@@ -94,6 +96,7 @@ class FaultTimeline {
   std::vector<Partition> partitions_;
   Condition has_heavy_loss_;
   std::map<FeederId, Condition> jams_;
+  std::map<UnitId, Condition> unit_jams_;
   std::vector<std::pair<TimePoint, std::string>> steps_;
 };
 

@@ -11,6 +11,15 @@ inline constexpr double shed_tolerance = 0.05;
 /// Above this, a deferred shed may wait and a feeder may reclose.
 inline constexpr double high_frequency_pu = 1.01;
 
+/// What a substation gets between the arrival of an event and its deadline.
+inline constexpr Duration min_processing_time = 5ms;
+
+/// A loss that is older than this must not move a breaker, except through make-up. It is 1 s by
+/// default, and leaves time for four round trips after the deadline.
+inline Duration compute_max_event_age(const RunRecords& run) {
+  return std::max<Duration>(1s, run.trip_deadline + 8 * run.max_delay);
+}
+
 struct Audit {
   const RunRecords& run;
   const std::vector<ExpectedShed>& sheds;
@@ -54,6 +63,9 @@ void check_history(const Audit& audit);
 void check_outcomes(const Audit& audit);
 /// P9, and the part of P8 that forbids a reclose without a cause.
 void check_overfrequency(const Audit& audit);
+
+/// P1, P2, P4, P5 and P8 for units, and the cap on generation.
+void check_units(const Audit& audit);
 
 /// The limits of the scenario.
 void check_expectations(const Audit& audit);

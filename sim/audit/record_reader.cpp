@@ -33,6 +33,7 @@ class RecordReader {
     read_kind("paths", &RecordReader::add_path);
     read_kind("drops", &RecordReader::add_drops);
     read_kind("breakers", &RecordReader::add_command);
+    read_kind("actuators", &RecordReader::add_unit_command);
     index_commands();
     read_tables(source, run_);
     read_kind("episodes", &RecordReader::add_history_episode);
@@ -169,15 +170,13 @@ class RecordReader {
     }
   }
 
-  void add_command(const json& record) {
+  Command read_command(const json& record) {
     Command command{
         .time = read_time(record),
-        .feeder = read_feeder(record.at("feeder")),
         .is_trip = record.at("command") == "trip",
         .has_operated = record.at("operated"),
         .is_test = record.value("test", false),
         .is_expired = record.value("expired", false),
-        .load_mw = record.at("load_mw"),
         .moved_at = read_time(record, record.contains("moved_us") ? "moved_us" : "time_us")};
     if (command.is_trip) {
       command.event_id = read_optional<std::string>(record, "event_id").value_or("");
@@ -186,7 +185,25 @@ class RecordReader {
       command.alternative_versions = record.value("alternative_versions", std::vector<Version>());
       command.cause = record.at("cause");
     }
+    return command;
+  }
+
+  void add_command(const json& record) {
+    Command command = read_command(record);
+    command.feeder = read_feeder(record.at("feeder"));
+    command.load_mw = record.at("load_mw");
     run_.commands[command.feeder].push_back(std::move(command));
+  }
+
+  void add_unit_command(const json& record) {
+    if (record.at("kind") != "unit_trip") {
+      throw InputError("kind is {}, but must be \"unit_trip\"", record.at("kind").dump());
+    }
+    UnitCommand command{read_command(record), UnitId{read_index(record.at("actuator"), "actuator",
+                                                                run_.grid.generators.size())}};
+    command.load_mw = -record.at("step_mw").get<double>();
+    auto& commands = run_.unit_commands;
+    commands.insert(std::ranges::upper_bound(commands, command.time, {}, &Command::time), command);
   }
 
   void index_commands() {

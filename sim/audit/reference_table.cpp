@@ -12,6 +12,7 @@ using nlohmann::json;
 
 ReferenceTable::ReferenceTable(const json& table)
     : uses_running_maximum_(table.at("common").value("uses_running_maximum", false)),
+      units_(table),
       unit_w_(table.at("common").value("unit_w", 0U)),
       unassured_sets_(table.at("common").value("unassured_sets", std::vector<ContingencySet>())),
       balance_headroom_(table.at("common").at("balance_headroom")),
@@ -98,13 +99,28 @@ ReferenceTable::ReferenceTable(const json& table)
 
 std::pair<std::int64_t, std::int64_t> ReferenceTable::compute_balance_level(
     const ContingencySet& armed, std::int64_t other_supply) const {
+  auto highest = walk_segments(armed, other_supply);
+  const bool has_subsets = armed.size() <= 3 && units_.has_shared_unit(armed);
+  for (unsigned mask = 1; has_subsets && mask < 1U << armed.size(); ++mask) {
+    ContingencySet subset;
+    std::ranges::copy_if(
+        armed, std::inserter(subset, subset.end()),
+        [mask, bit = 0](ContingencyId) mutable { return (mask >> bit++ & 1) != 0; });
+    const auto [level, depth] = walk_segments(subset, other_supply);
+    highest = {std::max(highest.first, level), std::max(highest.second, depth)};
+  }
+  return highest;
+}
+
+std::pair<std::int64_t, std::int64_t> ReferenceTable::walk_segments(
+    const ContingencySet& armed, std::int64_t other_supply) const {
   for (const ContingencyId id : armed) {
     for (const ContingencyId line : contingencies_[id].radial_lines) {
       if (armed.contains(line)) {
         const auto compute_without = [&](ContingencyId omitted) {
           ContingencySet rest = armed;
           rest.erase(omitted);
-          return compute_balance_level(rest, other_supply);
+          return walk_segments(rest, other_supply);
         };
         const auto first = compute_without(id);
         const auto second = compute_without(line);
@@ -112,21 +128,31 @@ std::pair<std::int64_t, std::int64_t> ReferenceTable::compute_balance_level(
       }
     }
   }
-  std::int64_t remaining = other_supply - balance_headroom_;
+  std::int64_t remaining = other_supply + units_.sum_added_losses(armed) - balance_headroom_;
   std::vector<std::int64_t> credits(segment_sizes_.size());
-  std::vector<std::int64_t> reserves(segment_sizes_.size());
+  std::vector<std::int64_t> reserves = credits;
+  std::vector<std::int64_t> unpaired_credits = credits;
+  std::vector<std::int64_t> unpaired_reserves = credits;
   for (const ContingencyId id : armed) {
     remaining += contingencies_[id].loss;
+    std::int64_t total = -units_.sum_own_losses(id);
     for (const auto& [segment, amount] : contingencies_[id].credits) {
+      total += amount;
+      const std::int64_t unpaired = std::clamp<std::int64_t>(total, 0, amount);
       credits.at(segment) = std::max(credits.at(segment), amount);
+      unpaired_credits[segment] = std::max(unpaired_credits[segment], unpaired);
       if (contingencies_[id].loss == 0) {
         reserves[segment] = std::max(reserves[segment], amount);
+        unpaired_reserves[segment] = std::max(unpaired_reserves[segment], unpaired);
       }
     }
   }
+  std::int64_t paired = 0;
   for (std::size_t segment = 0; segment < credits.size(); ++segment) {
-    remaining -= credits[segment] - reserves[segment];
+    remaining -= unpaired_credits[segment] - unpaired_reserves[segment];
+    paired += credits[segment] - unpaired_credits[segment];
   }
+  remaining -= std::min(paired, units_.sum_max_credits(armed));
   std::int64_t level = 0;
   std::int64_t passed = 0;
   for (std::size_t segment = 0; segment < credits.size() && remaining > 0; ++segment) {
@@ -152,7 +178,7 @@ std::int64_t ReferenceTable::find_overlap(const ContingencySet& prefix,
 std::int64_t ReferenceTable::compute_surplus(const ContingencySet& prefix, std::int64_t min_depth,
                                              std::int64_t other_supply) const {
   std::int64_t depth = std::max(min_depth, compute_balance_level(prefix, other_supply).second);
-  std::int64_t surplus = shared_relief_ - other_supply;
+  std::int64_t surplus = shared_relief_ - other_supply - units_.sum_assured_supply(prefix);
   for (const ContingencyId id : prefix) {
     depth = std::max(depth, contingencies_[id].depth);
     const bool is_separated =
@@ -178,6 +204,7 @@ bool ReferenceTable::is_assured(const std::vector<RuleEvent>& events) const {
   const RuleInputs inputs = split_events(events);
   return std::ssize(events) <= assured_count_ && inputs.known_surplus == 0 &&
          !inputs.has_late_member &&
+         !units_.exceeds_cap({inputs.members.begin(), inputs.members.end()}) &&
          !has_unassured_set({inputs.members.begin(), inputs.members.end()});
 }
 
@@ -195,7 +222,7 @@ std::int64_t ReferenceTable::compute_later_supply(const std::vector<ContingencyI
   auto later = contingencies.begin() + relieved_count;
   std::int64_t total = 0;
   const ContingencySet relieved(contingencies.begin(), later);
-  std::int64_t standing = -balance_headroom_;
+  std::int64_t standing = -balance_headroom_ - units_.sum_added_losses(relieved);
   for (const ContingencyId id : std::set(relieved.begin(), relieved.end())) {
     standing +=
         contingencies_[id].loss == 0 ? contingencies_[id].relief - find_overlap(relieved, id) : 0;
@@ -218,7 +245,17 @@ std::int64_t ReferenceTable::compute_later_supply(const std::vector<ContingencyI
 }
 
 FeederSet ReferenceTable::compute_entry(const std::vector<RuleEvent>& events) const {
+  return evaluate_events(events).first;
+}
+
+std::set<UnitId> ReferenceTable::compute_unit_entry(const std::vector<RuleEvent>& events) const {
+  return units_.empty() ? std::set<UnitId>() : units_.select_units(evaluate_events(events).second);
+}
+
+std::pair<FeederSet, ContingencySet> ReferenceTable::evaluate_events(
+    const std::vector<RuleEvent>& events) const {
   FeederSet entry;
+  ContingencySet relieved;
   std::ptrdiff_t relieved_count = 0;
   std::int64_t withheld_depth = 0;
   std::int64_t max_depth = 0;
@@ -228,21 +265,22 @@ FeederSet ReferenceTable::compute_entry(const std::vector<RuleEvent>& events) co
     }
     const auto [members, other_supply, known_surplus, has_late_member] =
         split_events({events.begin(), events.begin() + static_cast<std::ptrdiff_t>(count)});
-    const ContingencySet all(members.begin(), members.end());
+    const ContingencySet all = units_.drop_commanded_losses(members);
     if (!uses_running_maximum_) {
       for (relieved_count = std::ssize(members);
            !fits_budget({members.begin(), members.begin() + relieved_count}, 0);) {
         --relieved_count;
       }
-    } else if ((known_surplus > 0 || has_late_member) && assured_count_ != INT64_MAX
-                   ? compute_surplus(all, max_depth, other_supply) + known_surplus <= budget_
-                   : fits_budget(all, withheld_depth)) {
+    } else if (!units_.exceeds_cap(all) &&
+               ((known_surplus > 0 || has_late_member) && assured_count_ != INT64_MAX
+                    ? compute_surplus(all, max_depth, other_supply) + known_surplus <= budget_
+                    : fits_budget(all, withheld_depth))) {
       relieved_count = std::ssize(members);
     }
-    const auto later = members.begin() + relieved_count;
-    const ContingencySet relieved(members.begin(), later);
-    const std::int64_t later_supply = compute_later_supply(members, relieved_count);
-    if (later != members.end()) {
+    const auto [losses, loss_count] = units_.drop_commanded_losses(members, relieved_count);
+    relieved = {losses.begin(), losses.begin() + loss_count};
+    const std::int64_t later_supply = compute_later_supply(losses, loss_count);
+    if (relieved_count < std::ssize(members)) {
       withheld_depth =
           std::max(withheld_depth, compute_balance_level(relieved, later_supply).second);
     }
@@ -250,12 +288,12 @@ FeederSet ReferenceTable::compute_entry(const std::vector<RuleEvent>& events) co
         std::max(max_depth, compute_balance_level(relieved, other_supply + later_supply).second);
     entry.merge(select_feeders(relieved, other_supply + later_supply));
   }
-  return entry;
+  return {entry, relieved};
 }
 
 FeederSet ReferenceTable::compute_full_entry(const std::vector<RuleEvent>& events) const {
   const RuleInputs inputs = split_events(events);
-  return select_feeders({inputs.members.begin(), inputs.members.end()}, inputs.other_supply);
+  return select_feeders(units_.drop_commanded_losses(inputs.members), inputs.other_supply);
 }
 
 FeederSet ReferenceTable::select_feeders(const ContingencySet& armed,

@@ -11,6 +11,7 @@
 
 #include "base/ids.hpp"
 #include "base/time.hpp"
+#include "sim/audit/reference_units.hpp"
 
 namespace ras::sim {
 
@@ -42,11 +43,13 @@ class ReferenceTable {
 
   /// The events are in detection order.
   FeederSet compute_entry(const std::vector<RuleEvent>& events) const;
+  std::set<UnitId> compute_unit_entry(const std::vector<RuleEvent>& events) const;
   /// The entry with no storm budget.
   FeederSet compute_full_entry(const std::vector<RuleEvent>& events) const;
   /// Whether the storm budget withholds nothing from the events, in any order.
   bool is_assured(const std::vector<RuleEvent>& events) const;
   double get_feeder_mw(FeederId feeder) const;
+  double get_unit_mw(UnitId unit) const { return units_.get_output_mw(unit); }
   bool is_alarmed(const ContingencySet& contingencies) const;
   /// Whether the table has checked the branch flows of the distinct contingencies.
   bool is_checked(const ContingencySet& contingencies) const;
@@ -91,6 +94,11 @@ class ReferenceTable {
   /// reference_series.cpp has these two.
   RuleInputs split_events(const std::vector<RuleEvent>& events) const;
   std::int64_t convert_to_units(std::int64_t power_kw) const;
+  /// The feeders, and the members that get their relief.
+  std::pair<FeederSet, ContingencySet> evaluate_events(const std::vector<RuleEvent>& events) const;
+  /// compute_balance_level without the subsets for a shared unit.
+  std::pair<std::int64_t, std::int64_t> walk_segments(const ContingencySet& armed,
+                                                      std::int64_t other_supply) const;
   /// The level, and the level less the reserves that it has passed.
   std::pair<std::int64_t, std::int64_t> compute_balance_level(const ContingencySet& armed,
                                                               std::int64_t other_supply) const;
@@ -109,6 +117,7 @@ class ReferenceTable {
   bool exceeds_cascade_limit(const ContingencySet& contingencies, int min_loss_count) const;
 
   bool uses_running_maximum_;
+  ReferenceUnits units_;
   std::int64_t unit_w_;
   std::vector<ContingencySet> unassured_sets_;
   std::int64_t balance_headroom_;

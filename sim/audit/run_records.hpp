@@ -111,6 +111,11 @@ struct Command {
   }
 };
 
+/// One line of actuators.jsonl. Its feeder is unused, and load_mw is the unit's output.
+struct UnitCommand : Command {
+  UnitId unit{};
+};
+
 struct Report {
   TimePoint time{};
   NodeId controller;
@@ -206,6 +211,8 @@ struct RunRecords {
   std::vector<std::vector<Report>> reports;
   /// The trip commands, other than functional tests, that name each loss, by its index.
   std::vector<std::vector<const Command*>> trips;
+  /// In time order.
+  std::vector<UnitCommand> unit_commands;
   std::vector<Outcome> outcomes;
   PhysicalOutcome physical_outcome;
   /// The losses of physics.jsonl that no relay recorded.

@@ -6,17 +6,9 @@
 namespace ras::sim::audit {
 namespace {
 
-/// What a substation gets between the arrival of an event and its deadline.
-constexpr Duration min_processing_time = 5ms;
 /// An under-frequency stage acts on a filtered measurement, after its delay.
 constexpr Duration underfrequency_lag = 1s;
 constexpr Duration sample_period = 100ms;
-
-/// A loss that is older than this must not move a breaker, except through make-up. It is 1 s by
-/// default, and leaves time for four round trips after the deadline.
-Duration compute_max_event_age(const RunRecords& run) {
-  return std::max<Duration>(1s, run.trip_deadline + 8 * run.max_delay);
-}
 
 /// The first trip command from the time on that no reclose has undone by the loss.
 std::optional<TimePoint> find_command_time(const RunRecords& run, FeederId feeder, TimePoint from,

@@ -230,6 +230,9 @@ void Plant::finish_records() {
 void Plant::restore_elements() {
   grid_.advance_to(world_.get_time());
   outcomes_.interrupt_episode(world_.get_time());
+  for (const UnitId unit : std::set(grid_.get_tripped_units())) {
+    grid_.restore_unit(unit);
+  }
   for (ContingencyId contingency = 0; contingency < world_.model.contingencies.size();
        ++contingency) {
     if (grid_.restore_element(contingency)) {

@@ -28,6 +28,9 @@ class Plant {
   void step_load(double percent);
   void set_jammed_feeders(const std::set<FeederId>& feeders) { jammed_feeders_ = feeders; }
   void execute_command(const BreakerCommand& command);
+  void set_jammed_units(const UnitSet& units) { jammed_units_ = {units.begin(), units.end()}; }
+  /// The command's feeder is unused. A unit obeys whether or not it is registered.
+  void execute_unit_command(UnitId unit, const BreakerCommand& command);
 
   /// Gives the scheme's ID to the loss that a detector reports, unless it has one.
   void name_loss(const EventId& event, TimePoint detected_at);
@@ -61,6 +64,7 @@ class Plant {
   void publish_points(NodeId node, std::span<const PointId> points);
   /// Returns whether it moved.
   bool move_breaker(FeederId feeder, bool is_closed);
+  void open_unit(UnitId unit);
   double measure_min_frequency_hz();
   void publish_low_frequency();
   void record_sample();
@@ -86,6 +90,7 @@ class Plant {
   bool was_frequency_low_ = false;
   std::set<FeederId> open_feeders_;
   std::set<FeederId> jammed_feeders_;
+  std::set<UnitId> jammed_units_;
 };
 
 }  // namespace ras::sim::deterministic

@@ -63,7 +63,7 @@ json describe_table(const StoredTable& table) {
 void record_tables(World& world) {
   world.committed_tables.emplace(default_version, world.provisioned_default);
   std::set<Version> versions{default_version};
-  for (const char* kind : {"breakers", "episodes"}) {
+  for (const char* kind : {"breakers", "actuators", "episodes"}) {
     for (const json& record : world.records[kind]) {
       const Version version = record.value("version", default_version);
       versions.insert({version - 1, version, version + 1});

@@ -252,6 +252,7 @@ void VirtualPlayer::apply(const action::JamBreakers& jam, json& record) {
           : jam.feeders;
   record["feeders"] = feeders;
   world_.plant.set_jammed_feeders({feeders.begin(), feeders.end()});
+  world_.plant.set_jammed_units(jam.units);
 }
 
 void VirtualPlayer::apply(const action::FalseSignal& signal, json& /*record*/) {

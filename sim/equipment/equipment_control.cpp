@@ -20,8 +20,9 @@ constexpr Duration grid_step_timeout = 10s;
 EquipmentControl::EquipmentControl(const GridModel& model, EquipmentConfig config)
     : model_(model), config_(std::move(config)), shared_(model), random_(config_.seed) {
   config_.shared_memory_path = shared_.get_path();
-  for (const char* name : {record_names::detections, record_names::breakers, record_names::physics,
-                           record_names::frequency}) {
+  for (const char* name :
+       {record_names::detections, record_names::breakers, record_names::actuators,
+        record_names::physics, record_names::frequency}) {
     write_file_durably(std::filesystem::path(config_.record_directory) / name, {});
   }
   set_telemetry(config_.telemetry_per_s);
@@ -73,6 +74,11 @@ void EquipmentControl::restore_elements() {
       restored.push_back(contingency);
     }
   }
+  for (SharedUnit& unit : shared_.get_units()) {
+    if (unit.opens_at.load() <= now) {
+      unit.opens_at = no_deadline;
+    }
+  }
   wait_for_grid_step();
   for (const ContingencyId contingency : restored) {
     notify_relay(contingency);
@@ -116,6 +122,12 @@ std::vector<FeederId> EquipmentControl::jam_random_breakers(double percent) {
   std::vector<FeederId> feeders = draw_share(model_.feeders.size(), percent);
   jam_breakers(feeders);
   return feeders;
+}
+
+void EquipmentControl::jam_units(const UnitSet& units) {
+  for (std::uint32_t index = 0; index < model_.generators.size(); ++index) {
+    shared_.get_units()[index].is_jammed = std::ranges::binary_search(units, UnitId{index});
+  }
 }
 
 void EquipmentControl::start_false_signal(ContingencyId contingency, FalseSignal kind) {

@@ -31,7 +31,8 @@ class EquipmentControl {
   void count_past_operation(ContingencyId contingency) {
     ++shared_.get_elements()[contingency].trip_count;
   }
-  /// Returns every tripped element to service, but recloses no feeder. Blocks for about 40 ms.
+  /// Returns every tripped element and unit to service, but recloses no feeder. Blocks for about
+  /// 40 ms.
   void restore_elements();
   /// At the switchgear, without the scheme.
   void close_feeders();
@@ -42,6 +43,8 @@ class EquipmentControl {
   void jam_breakers(std::span<const FeederId> feeders);
   /// The same for a random share. Returns the feeders.
   std::vector<FeederId> jam_random_breakers(double percent);
+  /// Replaces the set of units that ignore trip commands.
+  void jam_units(const UnitSet& units);
   /// Lasts for 2 s.
   void start_false_signal(ContingencyId contingency, FalseSignal kind);
   /// Lasts until heal_relays.

@@ -12,6 +12,7 @@
 #include "sim/equipment/equipment_config.hpp"
 #include "sim/equipment/measurement_block.hpp"
 #include "sim/equipment/process_control.hpp"
+#include "sim/equipment/unit_panel.hpp"
 
 namespace ras::sim {
 namespace {
@@ -36,7 +37,8 @@ class FeederBay {
       : shared_(shared),
         substation_(substation),
         port_(station_lan.link, drop_counts_, goose::max_pdus_per_datagram),
-        breakers_(station_lan.publications, shared, substation, config.record_directory) {
+        breakers_(station_lan.publications, shared, substation, config.record_directory),
+        units_(shared, substation, config.record_directory) {
     for (const Subscription& subscription : station_lan.subscriptions) {
       meters_.push_back({MeasurementBlock(subscription, config.seed)});
     }
@@ -75,6 +77,7 @@ class FeederBay {
     moved_feeders_.clear();
     for (const goose::ReceivedPdu& message : port_.receive_messages()) {
       breakers_.handle_message(message, moved_feeders_);
+      units_.handle_message(message);
     }
     const TimePoint now = read_wall_clock();
     for (Meter& meter : meters_) {
@@ -86,7 +89,10 @@ class FeederBay {
     port_.flush_messages();
   }
 
-  void write_records() { breakers_.write_records(); }
+  void write_records() {
+    breakers_.write_records();
+    units_.write_records();
+  }
 
  private:
   struct Meter {
@@ -159,6 +165,7 @@ class FeederBay {
   StationDropCounts drop_counts_{};
   goose::Port port_;
   BreakerPanel breakers_;
+  UnitPanel units_;
   std::vector<Meter> meters_;
   std::vector<FeederId> moved_feeders_;
 };

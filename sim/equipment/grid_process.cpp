@@ -96,6 +96,14 @@ class GridProcess {
         changes.push_back({feeder.moved_at, {PointKind::feeder, index}, is_closed});
       }
     }
+    for (const TrippableUnit& unit : model_.trippable_units) {
+      const std::uint32_t index = get_generator_index(unit.generator);
+      const TimePoint opens_at = shared_.get_units()[index].opens_at;
+      if (const bool is_closed = now < opens_at;
+          is_closed == simulation_.get_tripped_units().contains(unit.generator)) {
+        changes.push_back({std::min(opens_at, now), {PointKind::generator, index}, is_closed});
+      }
+    }
     std::ranges::stable_sort(changes, {}, &Change::time);
     return changes;
   }
@@ -111,10 +119,22 @@ class GridProcess {
     simulation_.set_feeder_closed(feeder, change.is_closed);
   }
 
+  void move_unit_breaker(UnitId unit, const Change& change) {
+    if (change.is_closed) {
+      outcomes_.interrupt_episode(change.time);
+      simulation_.restore_unit(unit);
+    } else {
+      simulation_.trip_unit(unit);
+    }
+  }
+
   void apply_change(const Change& change) {
     const std::uint32_t index = change.point.index;
     if (change.point.kind == PointKind::feeder) {
       return move_breaker(index, change);
+    }
+    if (change.point.kind == PointKind::generator) {
+      return move_unit_breaker(UnitId{index}, change);
     }
     const SharedElement& element = shared_.get_elements()[index];
     if (change.is_closed && element.has_returned) {

@@ -10,6 +10,7 @@ namespace ras::sim {
 namespace record_names {
 inline constexpr const char* detections = "detections.jsonl";
 inline constexpr const char* breakers = "breakers.jsonl";
+inline constexpr const char* actuators = "actuators.jsonl";
 inline constexpr const char* physics = "physics.jsonl";
 inline constexpr const char* frequency = "frequency.jsonl";
 }  // namespace record_names

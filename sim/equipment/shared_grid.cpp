@@ -8,7 +8,9 @@
 #include <algorithm>
 
 #include "base/errors.hpp"
+#include "grid/trippable_units.hpp"
 #include "sim/equipment/process_control.hpp"
+#include "sim/equipment/unit_commands.hpp"
 #include "sim/relays/terminal.hpp"
 
 namespace ras::sim {
@@ -63,6 +65,7 @@ void SharedGrid::visit_arrays(const SharedHeader& header, auto visit) {
     visit(points_.at(kind), point_counts.at(kind));
   }
   visit(feeders_, header.feeder_count);
+  visit(units_, header.generator_count);
   visit(elements_, header.contingency_count);
   visit(substations_, header.substation_count);
   visit(site_signals_, header.detector_site_count);
@@ -88,6 +91,16 @@ SharedGrid::SharedGrid(const GridModel& model)
   }
   for (std::size_t index = 0; index < elements_.size(); ++index) {
     elements_[index].terminals = get_terminals(model, model.contingencies[index]);
+  }
+  for (const TrippableUnit& registered : model.trippable_units) {
+    const std::uint32_t index = get_generator_index(registered.generator);
+    SharedUnit& unit = units_[index];
+    unit.is_registered = true;
+    unit.substation = model.buses[model.generators[index].bus].substation;
+    unit.response_time = get_unit_response_time(model, registered.generator);
+    unit.contingency = find_monitoring_contingency(model, registered.generator);
+    unit.detector_site =
+        unit.contingency ? model.contingencies[*unit.contingency].detector_site : 0;
   }
 }
 

@@ -38,7 +38,22 @@ struct SharedFeeder {
   std::atomic<double> messages_per_s = 0;
 };
 
-/// A monitored element: the members of ElementCondition, written by EquipmentControl.
+/// One for each generator.
+struct SharedUnit {
+  bool is_registered = false;
+  SubstationId substation = 0;
+  Duration response_time{};
+  /// A monitored unit opens through its SharedElement, and not through opens_at.
+  std::optional<ContingencyId> contingency;
+  std::uint32_t detector_site = 0;
+  /// Feeder process while it is no_deadline, and otherwise EquipmentControl.
+  std::atomic<TimePoint> opens_at = no_deadline;
+  /// EquipmentControl.
+  std::atomic<bool> is_jammed = false;
+};
+
+/// A monitored element: the members of ElementCondition, written by EquipmentControl. A feeder
+/// process schedules the trip of a unit that it commands.
 struct SharedElement {
   ElementTerminals terminals;
   /// trip_count, mode, run_down_time, return_ramp_time and has_returned are stored first.
@@ -119,6 +134,7 @@ class SharedGrid {
   /// Throws InputError if the grid has no such point.
   SharedPoint& get_point(PointId point) const;
   std::span<SharedFeeder> get_feeders() const { return feeders_; }
+  std::span<SharedUnit> get_units() const { return units_; }
   std::span<SharedElement> get_elements() const { return elements_; }
   std::span<SharedSubstation> get_substations() const { return substations_; }
   /// One for each detector site, notified when one of its elements changes.
@@ -135,6 +151,7 @@ class SharedGrid {
   SharedHeader* header_ = nullptr;
   std::array<std::span<SharedPoint>, 6> points_;
   std::span<SharedFeeder> feeders_;
+  std::span<SharedUnit> units_;
   std::span<SharedElement> elements_;
   std::span<SharedSubstation> substations_;
   std::span<ChangeSignal> site_signals_;

@@ -77,8 +77,9 @@ const Part& find_most_complete(const std::vector<Part>& parts, const char* name)
 }
 
 void merge_records(const std::vector<Part>& parts, const fs::path& output) {
-  for (const char* name : {"acknowledgements.jsonl", "alarms.jsonl", record_names::breakers,
-                           "drops.jsonl", "log.jsonl", "reports.jsonl", "versions.jsonl"}) {
+  for (const char* name :
+       {"acknowledgements.jsonl", "alarms.jsonl", record_names::breakers, record_names::actuators,
+        "drops.jsonl", "log.jsonl", "reports.jsonl", "versions.jsonl"}) {
     write_records(output, name, collect_records(parts, name));
   }
   // A relay that starts again reports an element that is still open once more.

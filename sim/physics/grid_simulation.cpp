@@ -189,15 +189,19 @@ bool GridSimulation::trip_element(ContingencyId contingency, Duration run_down_t
     start_run_down(contingency, run_down_time);
     return true;
   }
+  apply_opening([&] { set_element_in_service(contingency, false); });
+  cancel_ramp(contingency);
+  return true;
+}
+
+void GridSimulation::apply_opening(const std::function<void()>& open) {
   const double surplus_before_mw = compute_main_island_surplus_mw();
   const PowerFlow before = power_flow_;
-  set_element_in_service(contingency, false);
+  open();
   // The units also take with them their share of the imbalance that dispatch has already replaced.
   const double redispatch_mw =
       compute_lost_participation(before) * (-surplus_before_mw - deficit_mw_);
   deficit_mw_ += surplus_before_mw - compute_main_island_surplus_mw() + redispatch_mw;
-  cancel_ramp(contingency);
-  return true;
 }
 
 bool GridSimulation::is_intact() const {
@@ -211,6 +215,11 @@ bool GridSimulation::restore_element(ContingencyId contingency) {
   }
   set_element_in_service(contingency, true);
   cancel_ramp(contingency);
+  reset_if_intact();
+  return true;
+}
+
+void GridSimulation::reset_if_intact() {
   if (is_intact()) {
     frequency_ = {};
     restored_at_ = now_;
@@ -218,7 +227,6 @@ bool GridSimulation::restore_element(ContingencyId contingency) {
     is_feeder_dispatched_ = is_feeder_closed_;
     update_dispatch();
   }
-  return true;
 }
 
 bool GridSimulation::set_feeder_closed(FeederId feeder, bool is_closed) {

@@ -2,14 +2,15 @@
 
 // The physical grid on supplied time, with no clock or I/O.
 //
-// Only the trip, run-down or return of an element, the opening of a feeder and a reclose at a high
-// frequency disturb the frequency. Drift, load steps and restoration stand for changes that take
-// minutes and that dispatch follows.
+// Only the trip, run-down or return of an element, the opening of a feeder or a unit and a reclose
+// at a high frequency disturb the frequency. Drift, load steps and restoration stand for changes
+// that take minutes and that dispatch follows.
 //
 // If supply returns before the shed load does, dispatch lowers the governed units, but leaves each
 // the output that its governor removes at nominal + 3%. It then curtails imports, and then any
 // unit.
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -54,6 +55,16 @@ class GridSimulation {
   /// Returns false if the element is in service and has not returned. Restoring the last one resets
   /// the frequency.
   bool restore_element(ContingencyId contingency);
+  /// Opens the unit's breaker, which removes its inertia and its governor too. Returns false if it
+  /// is open. A monitored unit returns with its contingency, and any other by restore_unit.
+  bool trip_unit(UnitId unit);
+  /// As restore_element. Returns false unless the unit is one of get_tripped_units.
+  bool restore_unit(UnitId unit);
+  /// Those that trip_unit has opened, and that no contingency monitors.
+  const std::set<UnitId>& get_tripped_units() const { return tripped_units_; }
+  bool is_unit_closed(UnitId unit) const {
+    return power_flow_.get_topology().generators[get_generator_index(unit)];
+  }
   /// Returns whether the breaker moved.
   bool set_feeder_closed(FeederId feeder, bool is_closed);
   void set_pickup_dispatched(bool is_dispatched) { is_pickup_dispatched_ = is_dispatched; }
@@ -104,7 +115,11 @@ class GridSimulation {
   /// Call after a ramp has been added or removed.
   void update_governed_units();
   void cancel_ramp(ContingencyId contingency);
+  /// Calls open, which takes an element out of service, and adds what that loses to the deficit.
+  void apply_opening(const std::function<void()>& open);
+  void set_unit_closed(UnitId unit, bool is_closed);
   bool is_intact() const;
+  void reset_if_intact();
   void update_demand();
   void update_dispatch();
   void discard_solutions();
@@ -149,6 +164,7 @@ class GridSimulation {
   /// By unit.
   std::map<std::uint32_t, Ramp> ramps_;
   std::set<ContingencyId> returned_elements_;
+  std::set<UnitId> tripped_units_;
   FrequencyState frequency_;
   /// The deficit that automatic generation control has not yet replaced.
   double deficit_mw_ = 0;

@@ -5,6 +5,7 @@
 #include "base/errors.hpp"
 #include "grid/grid_file.hpp"
 #include "grid/import/import_flags.hpp"
+#include "grid/trippable_units.hpp"
 #include "sim/physics/grid_generator.hpp"
 
 int main(int argc, char** argv) {
@@ -24,6 +25,15 @@ int main(int argc, char** argv) {
   app.add_option("--contingencies", size.contingency_count);
   app.add_option("--radial-ties", size.radial_tie_count, "Interconnectors behind a radial line")
       ->excludes(case_option);
+  std::string trippable_units = "none";
+  ras::UnitRegistration registration;
+  auto* units_option =
+      app.add_option("--trippable-units", trippable_units, "Units that are contracted for trips")
+          ->check(CLI::IsMember({"none", "all"}));
+  app.add_option("--max-generation-trip-mw", registration.max_generation_trip_mw,
+                 "The most output that one episode may trip")
+      ->check(CLI::Range(0.0, ras::UnitRegistration::max_cap_mw))
+      ->needs(units_option);
   ras::CaseOverrides overrides;
   for (CLI::Option* option : ras::add_import_flags(app, overrides)->get_options()) {
     option->needs(case_option);
@@ -33,11 +43,14 @@ int main(int argc, char** argv) {
   CLI11_PARSE(app, argc, argv);
 
   try {
-    const ras::ImportedGrid grid =
+    ras::ImportedGrid grid =
         case_path.empty() ? ras::ImportedGrid{ras::sim::generate_grid(size, seed), {}}
                           : ras::import_case(case_path, {size.feeder_count, size.contingency_count,
                                                          size.zone_count, is_stressed, false,
                                                          overrides, csv_encoding});
+    registration.registers_all = trippable_units == "all";
+    ras::register_units(registration, grid.model);
+    ras::validate_trippable_units(grid.model);
     for (const std::string& note : grid.notes) {
       fmt::print(stderr, "{}\n", note);
     }

@@ -77,9 +77,11 @@ GridModel build_grid(const Scenario& scenario) {
   GridModel grid = scenario.scheme      ? copy_commissioned_grid(*scenario.scheme)
                    : scenario.case_path ? import_grid(scenario)
                                         : generate_scenario_grid(scenario);
+  register_units(scenario.unit_registration, grid);
   for (const Step& step : scenario.steps) {
     check_step_ids(step, grid, scenario.controller_count);
   }
+  reject_trippable_units(grid, scenario.grid_location);
   return grid;
 }
 

@@ -129,8 +129,8 @@ void unify_event_ids(const fs::path& directory) {
   for (const char* const name : {record_names::detections, record_names::physics, "steps.jsonl"}) {
     rename_events(directory / name, equipment_ids);
   }
-  for (const char* const name :
-       {record_names::breakers, "reports.jsonl", "acknowledgements.jsonl"}) {
+  for (const char* const name : {record_names::breakers, record_names::actuators, "reports.jsonl",
+                                 "acknowledgements.jsonl"}) {
     rename_events(directory / name, scheme_ids);
   }
 }

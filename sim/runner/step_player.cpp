@@ -205,6 +205,7 @@ void StepPlayer::apply(const action::JamBreakers& jam, Execution& execution) {
   } else {
     cluster_.get_equipment().jam_breakers(jam.feeders);
   }
+  cluster_.get_equipment().jam_units(jam.units);
 }
 
 void StepPlayer::apply(const action::FalseSignal& signal, Execution& /*execution*/) {

@@ -62,7 +62,7 @@ void parse_grid_table(const TomlValue& table, Scenario& scenario) {
   table.check_keys({"substations", "zones", "feeders", "contingencies", "radial_ties",
                     "load_drift_percent_per_s", "dispatched_pickup", "case", "stressed",
                     "nominal_hz", "dynamics", "case_encoding", "substation_register", "deployment",
-                    "settings"});
+                    "settings", "trippable_units", "max_generation_trip_mw"});
   scenario.grid_location = table.get_location();
   read_count(table, "substations", 30'000U, scenario.grid_size.substation_count);
   read_count(table, "zones", 1'000U, scenario.grid_size.zone_count);
@@ -76,6 +76,17 @@ void parse_grid_table(const TomlValue& table, Scenario& scenario) {
   }
   if (const auto value = table.find("dispatched_pickup")) {
     scenario.is_pickup_dispatched = value->as_bool();
+  }
+  if (const auto units = table.find("trippable_units")) {
+    const std::string value = units->as_string();
+    if (value != "none" && value != "all") {
+      units->throw_error(R"(must be "none" or "all")");
+    }
+    scenario.unit_registration.registers_all = value == "all";
+  }
+  if (const auto cap = table.find("max_generation_trip_mw")) {
+    scenario.unit_registration.max_generation_trip_mw =
+        cap->as_number(0, UnitRegistration::max_cap_mw);
   }
   if (const auto case_file = table.find("case")) {
     scenario.case_path = case_file->as_path();
@@ -312,6 +323,9 @@ void check_step_ids(const Step& step, const GridModel& grid, std::uint32_t contr
     check_ids("contingencies", test->contingencies, grid.contingencies.size());
   } else if (const auto* jam = std::get_if<action::JamBreakers>(&step.action)) {
     check_ids("feeders", jam->feeders, grid.feeders.size());
+    for (const UnitId unit : jam->units) {
+      check_ids("units", {get_generator_index(unit)}, grid.generators.size());
+    }
   } else if (const auto* change = std::get_if<action::SetSettings>(&step.action)) {
     check_ids("protected_feeders", change->protected_feeders, grid.feeders.size());
   }

@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "grid/import/case_import.hpp"
+#include "grid/trippable_units.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "sim/audit/audit.hpp"
 #include "sim/physics/grid_generator.hpp"
@@ -30,6 +31,7 @@ struct Scenario {
   CaseOverrides case_overrides;
   /// Null unless a deployment or a grid file replaces the generated grid.
   std::shared_ptr<const CommissionedScheme> scheme;
+  UnitRegistration unit_registration;
   /// "FILE:LINE" of the [grid] table, for errors.
   std::string grid_location;
 

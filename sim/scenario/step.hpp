@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "base/time.hpp"
+#include "base/unit_id.hpp"
 #include "scheme/protocol/routing.hpp"
 #include "sim/emulator/network_settings.hpp"
 #include "sim/equipment/shared_grid.hpp"
@@ -117,6 +118,7 @@ struct JamBreakers {
   /// Absent if the feeders are listed.
   std::optional<double> percent;
   std::vector<FeederId> feeders;
+  UnitSet units;
 };
 
 struct FalseSignal {

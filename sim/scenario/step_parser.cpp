@@ -4,6 +4,7 @@
 
 #include <cmath>
 #include <functional>
+#include <set>
 #include <sstream>
 
 #include "sim/scenario/disturbance_parser.hpp"
@@ -151,11 +152,23 @@ Action parse_partition(const TomlValue& table) {
 }
 
 Action parse_jam_breakers(const TomlValue& table) {
-  require_exactly_one(table, "percent", "feeders");
-  if (const auto percent = table.find("percent")) {
-    return action::JamBreakers{percent->as_number(0, 100)};
+  action::JamBreakers jam;
+  const auto units = table.find("units");
+  if (!units || (table.find("percent") && table.find("feeders"))) {
+    require_exactly_one(table, "percent", "feeders");
   }
-  return action::JamBreakers{std::nullopt, parse_ids(table.get("feeders"))};
+  if (const auto percent = table.find("percent")) {
+    jam.percent = percent->as_number(0, 100);
+  } else if (const auto feeders = table.find("feeders")) {
+    jam.feeders = parse_ids(*feeders);
+  }
+  if (units) {
+    const std::vector<std::uint32_t> ids = parse_ids(*units);
+    for (const std::uint32_t id : std::set(ids.begin(), ids.end())) {
+      jam.units.push_back(UnitId{id});
+    }
+  }
+  return jam;
 }
 
 Action parse_false_signal(const TomlValue& table) {
@@ -262,7 +275,7 @@ ActionSyntax find_syntax(const TomlValue& name) {
        {"set_telemetry", {{"telemetry_per_s"}, parse_set_telemetry}},
        {"skew_clock", {{"nodes"}, parse_skew_clock}},
        {"scale_inputs", {{"nodes", "scale"}, parse_scale_inputs}},
-       {"jam_breakers", {{"percent", "feeders"}, parse_jam_breakers}},
+       {"jam_breakers", {{"percent", "feeders", "units"}, parse_jam_breakers}},
        {"false_signal", {{"contingencies", "kind"}, parse_false_signal}},
        {"fail_relay", {{"contingencies", "relay", "kind"}, parse_fail_relay}},
        {"test_breaker", {{"contingencies"}, parse_test_breaker}},

@@ -1,4 +1,5 @@
 ras_add_library(ras_arming ras_base ras_grid ras_protocol ras_table)
-ras_add_sources(ras_arming ac analysis estimation import_limit local_default optimization reporting)
+ras_add_sources(ras_arming ac analysis estimation import_limit local_default optimization reporting
+                units)
 target_link_libraries(ras_arming PRIVATE Eigen3::Eigen)
 target_compile_options(ras_arming PRIVATE -fopenmp-simd)

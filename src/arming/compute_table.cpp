@@ -11,10 +11,13 @@
 #include "arming/optimization/single_planner.hpp"
 #include "arming/optimization/storm_budget.hpp"
 #include "arming/optimization/zone_caps.hpp"
+#include "arming/parallel_for.hpp"
 #include "arming/reporting/generator_advice.hpp"
 #include "arming/reporting/table_export.hpp"
 #include "arming/reporting/table_report.hpp"
 #include "arming/sort_unique.hpp"
+#include "arming/units/available_units.hpp"
+#include "arming/units/unit_search.hpp"
 
 namespace ras {
 namespace {
@@ -35,11 +38,11 @@ std::map<ContingencyId, std::vector<FeederId>> list_secure_entries(const DraftTa
   return entries;
 }
 
-/// One run of the calculation.
+/// One run of the calculation, or of the search for units.
 class TableCalculation {
  public:
   TableCalculation(const GridModel& model, const GridSnapshot& snapshot, const Settings& settings,
-                   const ComputeOptions& options)
+                   const ComputeOptions& options, bool searches_units)
       : model_(model),
         snapshot_(snapshot),
         settings_(settings),
@@ -49,47 +52,61 @@ class TableCalculation {
         solution_(power_flow_.solve(point_.feeder_mw, point_.generator_mw)),
         radial_lines_(options.uses_level_1_rule ? RadialLines(model, point_.topology.branches)
                                                 : RadialLines()),
-        uses_(classify_feeders()) {}
+        uses_(classify_feeders()),
+        balance_(model_, point_, snapshot_, solution_, settings_, radial_lines_),
+        credit_(options_.default_table, model_, snapshot_, settings_, point_.feeder_mw,
+                balance_.get_headroom_mw()),
+        unit_trips_(list_units(searches_units)),
+        limits_(make_limits()),
+        outages_(model_, power_flow_, point_, solution_, settings_, make_outage_options()) {
+    if (unit_trips_) {
+      balance_.set_unit_trips(*unit_trips_);
+    }
+    if (!settings_.zone_caps_mw.empty()) {
+      limit_capped_zones();
+    }
+  }
+
+  UnitCandidates search_units() {
+    const ShedOrder order = make_order();
+    DraftTable draft(outages_, order, make_common_section(order));
+    SinglePlanner planner = make_planner(draft);
+    UnitCandidates candidates = get_candidates();
+    candidates.resize(model_.contingencies.size());
+    run_parallel_for(candidates.size(), options_.thread_count, [&](ContingencyId id) {
+      candidates[id] = search_unit_sets(planner, draft, limits_, id, candidates[id]);
+    });
+    return candidates;
+  }
 
   ComputedTable compute() {
-    BalanceConstraint balance(model_, point_, snapshot_, solution_, settings_, radial_lines_);
-    credit_ = {options_.default_table,   model_, snapshot_, settings_, point_.feeder_mw,
-               balance.get_headroom_mw()};
-    const ShedLimits limits = make_shed_limits(model_, snapshot_, settings_, balance,
-                                               list_load_cuts(model_, power_flow_, solution_));
-    OutageOptions outage_options{.thread_count = options_.thread_count,
-                                 .measured_drifts = snapshot_.zone_drifts,
-                                 .max_deficit_mw = balance.compute_max_unshed_mw(),
-                                 .radial_lines = radial_lines_};
-    if (options_.ac_corrections != nullptr) {
-      outage_options.branch_limits_mw = options_.ac_corrections->branch_limits_mw;
-    }
-    const OutageModel outages(model_, power_flow_, point_, solution_, settings_, outage_options);
-    if (!settings_.zone_caps_mw.empty()) {
-      limit_capped_zones(outages, balance, limits);
-    }
-    const ShedOrder order = make_order(outages, balance);
+    const ShedOrder order = make_order();
     for (const ContingencyId line : radial_lines_.get_lines()) {
-      balance.skip_separated_load(line, std::span(order.feeders).first(order.available_count));
+      balance_.skip_separated_load(line, std::span(order.feeders).first(order.available_count));
     }
-    DraftTable draft(outages, order, make_common_section(order, balance));
-    plan_singles(draft, balance, limits).trim_singles();
-    VerificationSummary summary = secure_table(model_, draft, limits, options_,
-                                               balance.list_insecure_cases(order.available_mw));
+    DraftTable draft(outages_, order, make_common_section(order));
+    SinglePlanner planner = plan_singles(draft);
+    if (unit_trips_) {
+      planner.arm_units(get_candidates(), options_.thread_count);
+    }
+    planner.trim_singles();
+    VerificationSummary summary = secure_table(model_, draft, limits_, options_,
+                                               balance_.list_insecure_cases(order.available_mw));
 
     ComputedTable computed;
     TableDetails& details = computed.details;
     export_table(draft, computed);
     const double safe_surplus_mw = compute_safe_surplus_mw(model_, snapshot_);
-    add_storm_budget(draft, limits, safe_surplus_mw, computed.table.common);
+    add_storm_budget(draft, limits_, safe_surplus_mw, computed.table.common);
     if (options_.uses_level_1_rule) {
-      add_signed_balance(model_, settings_, order, balance, limits, computed.table.common);
+      add_signed_balance(model_, settings_, order, balance_, limits_, computed.table.common);
     }
+    remove_unused_units(computed.table.common);
     describe_state(details);
     details.safe_surplus_mw = float(safe_surplus_mw);
-    details.cascade_limits = balance.compute_cascade_limits(order.available_mw);
+    details.cascade_limits = balance_.compute_cascade_limits(order.available_mw);
     std::vector<ContingencySet> export_cases =
-        list_overfrequency_cases(computed, limits, summary.max_verified_size);
+        list_overfrequency_cases(computed, limits_, summary.max_verified_size);
     sort_unique(export_cases);
     for (const ContingencySet& set : export_cases) {
       summary.insecure_cases.push_back(set);
@@ -98,7 +115,7 @@ class TableCalculation {
       }
     }
     sort_unique(summary.insecure_cases);
-    report_table(model_, settings_, solution_, balance, draft, summary, details);
+    report_table(model_, settings_, solution_, balance_, draft, summary, details);
     details.import_mw =
         float(compute_import_mw(model_, power_flow_, solution_.generator_output_mw));
     details.max_verified_size =
@@ -111,12 +128,49 @@ class TableCalculation {
   }
 
  private:
+  const UnitCandidates& get_candidates() const {
+    static const UnitCandidates none;
+    return options_.unit_candidates != nullptr ? *options_.unit_candidates : none;
+  }
+
+  /// A table needs only the units of its candidates.
+  std::optional<UnitTrips> list_units(bool includes_all) const {
+    UnitSet considered;
+    for (const std::vector<UnitSet>& sets : get_candidates()) {
+      append(considered, merge_unique(sets));
+    }
+    sort_unique(considered);
+    if (!options_.uses_level_1_rule || (considered.empty() && !includes_all)) {
+      return std::nullopt;
+    }
+    UnitTrips trips = make_unit_trips(model_, snapshot_, settings_, power_flow_, solution_,
+                                      balance_, includes_all ? nullptr : &considered);
+    return trips.get_units().empty() ? std::nullopt : std::optional(std::move(trips));
+  }
+
+  ShedLimits make_limits() const {
+    ShedLimits limits = make_shed_limits(model_, snapshot_, settings_, balance_,
+                                         list_load_cuts(model_, power_flow_, solution_));
+    limits.unit_trips = unit_trips_ ? &*unit_trips_ : nullptr;
+    return limits;
+  }
+
+  OutageOptions make_outage_options() const {
+    return {.thread_count = options_.thread_count,
+            .measured_drifts = snapshot_.zone_drifts,
+            .branch_limits_mw = options_.get_ac_limits_mw(),
+            .max_deficit_mw = std::max(balance_.compute_max_unshed_mw(),
+                                       unit_trips_ ? balance_.get_headroom_mw() : 0),
+            .radial_lines = radial_lines_,
+            .unit_trips = limits_.unit_trips,
+            .max_surplus_mw = limits_.surplus_mw};
+  }
+
   /// A capped zone keeps its feeders from table to table, unless a single needs others.
-  void limit_capped_zones(const OutageModel& outages, BalanceConstraint& balance,
-                          const ShedLimits& limits) {
-    const ShedOrder uncapped_order = make_order(outages, balance);
-    DraftTable uncapped(outages, uncapped_order, make_common_section(uncapped_order, balance));
-    plan_singles(uncapped, balance, limits);
+  void limit_capped_zones() {
+    const ShedOrder uncapped_order = make_order();
+    DraftTable uncapped(outages_, uncapped_order, make_common_section(uncapped_order));
+    plan_singles(uncapped);
     const ComputedTable* const fallback = options_.default_table;
     const LocalDefault* const local_default =
         fallback != nullptr && fallback->local_default ? &*fallback->local_default : nullptr;
@@ -126,9 +180,9 @@ class TableCalculation {
       return;
     }
     const auto plan_secure_entries = [&] {
-      const ShedOrder order = make_order(outages, balance);
-      DraftTable draft(outages, order, make_common_section(order, balance));
-      plan_singles(draft, balance, limits);
+      const ShedOrder order = make_order();
+      DraftTable draft(outages_, order, make_common_section(order));
+      plan_singles(draft);
       return list_secure_entries(draft);
     };
     auto needed_entries = list_secure_entries(uncapped);
@@ -211,23 +265,25 @@ class TableCalculation {
                                                         : ContingencyState::disarmed;
   }
 
-  ShedOrder make_order(const OutageModel& outages, const BalanceConstraint& balance) const {
-    return make_shed_order(model_, outages, settings_, point_.feeder_mw, uses_,
-                           balance.compute_max_deficit_mw(), options_.previous_table,
+  ShedOrder make_order() const {
+    return make_shed_order(model_, outages_, settings_, point_.feeder_mw, uses_,
+                           balance_.compute_max_deficit_mw(), options_.previous_table,
                            credit_.list_balance_feeders());
   }
 
   /// The rules have only their states and radial lines. The headroom rounds down, which never
   /// reduces a shed.
-  CommonSection make_common_section(const ShedOrder& order,
-                                    const BalanceConstraint& balance) const {
+  CommonSection make_common_section(const ShedOrder& order) const {
     CommonSection common{.feeder_count = static_cast<std::uint32_t>(model_.feeders.size()),
                          .zone_count = static_cast<std::uint32_t>(model_.zones.size()),
-                         .balance_headroom = order.round_down_to_units(balance.get_headroom_mw()),
+                         .balance_headroom = order.round_down_to_units(balance_.get_headroom_mw()),
                          .segment_sizes = order.segment_sizes};
     for (ContingencyId id = 0; id < model_.contingencies.size(); ++id) {
       common.contingencies.push_back(
           {.state = get_state(id), .radial_line = radial_lines_.find_nearest_line(id)});
+    }
+    if (unit_trips_) {
+      add_armed_units(*unit_trips_, order, common);
     }
     return common;
   }
@@ -247,14 +303,22 @@ class TableCalculation {
     return ranks;
   }
 
-  SinglePlanner plan_singles(DraftTable& draft, BalanceConstraint& balance,
-                             const ShedLimits& limits) const {
+  SinglePlanner make_planner(DraftTable& draft) {
     std::vector<std::vector<Rank>> credited_ranks(model_.contingencies.size());
     for (ContingencyId id = 0; id < credited_ranks.size(); ++id) {
       credited_ranks[id] = list_initial_ranks(draft.get_order(), id);
     }
-    SinglePlanner planner(draft, balance, limits, std::move(credited_ranks),
-                          options_.ac_corrections);
+    return {model_,
+            draft,
+            balance_,
+            limits_,
+            std::move(credited_ranks),
+            options_.ac_corrections,
+            unit_trips_ ? &*unit_trips_ : nullptr};
+  }
+
+  SinglePlanner plan_singles(DraftTable& draft) {
+    SinglePlanner planner = make_planner(draft);
     planner.plan_singles(options_.thread_count);
     return planner;
   }
@@ -286,14 +350,25 @@ class TableCalculation {
   FlowSolution solution_;
   RadialLines radial_lines_;
   std::vector<FeederUse> uses_;
+  BalanceConstraint balance_;
   DefaultCredit credit_;
+  std::optional<UnitTrips> unit_trips_;
+  ShedLimits limits_;
+  OutageModel outages_;
 };
 
 }  // namespace
 
 ComputedTable compute_table(const GridModel& model, const GridSnapshot& snapshot,
                             const Settings& settings, const ComputeOptions& options) {
-  return TableCalculation(model, snapshot, settings, options).compute();
+  return TableCalculation(model, snapshot, settings, options, false).compute();
+}
+
+UnitCandidates search_unit_candidates(const GridModel& model, const GridSnapshot& snapshot,
+                                      const Settings& settings, const ComputeOptions& options) {
+  return model.trippable_units.empty()
+             ? UnitCandidates{}
+             : TableCalculation(model, snapshot, settings, options, true).search_units();
 }
 
 }  // namespace ras

@@ -10,6 +10,7 @@
 #include "arming/estimation/grid_snapshot.hpp"
 #include "arming/reporting/table_details.hpp"
 #include "arming/settings.hpp"
+#include "arming/units/unit_candidates.hpp"
 #include "scheme/protocol/format_level.hpp"
 
 namespace ras {
@@ -35,6 +36,9 @@ struct ComputeOptions {
   /// If not null, the balance list keeps the order of this table's. Events that are open against
   /// both tables then reach the same feeders in each.
   const ArmingTable* previous_table = nullptr;
+  /// From search_unit_candidates, of this or an earlier state. If it is null, or without
+  /// uses_level_1_rule, the table arms no unit.
+  const UnitCandidates* unit_candidates = nullptr;
 
   std::span<const double> get_ac_limits_mw() const {
     return ac_corrections == nullptr ? std::span<const double>{} : ac_corrections->branch_limits_mw;
@@ -49,5 +53,10 @@ inline bool uses_level_1_rule(FormatLevel level) {
 /// The settings must be valid for the model.
 ComputedTable compute_table(const GridModel& model, const GridSnapshot& snapshot,
                             const Settings& settings, const ComputeOptions& options = {});
+
+/// Searches for the best units of each line, also from options.unit_candidates. It takes far longer
+/// than the comparison of the candidates in compute_table. Empty if no unit is registered.
+UnitCandidates search_unit_candidates(const GridModel& model, const GridSnapshot& snapshot,
+                                      const Settings& settings, const ComputeOptions& options = {});
 
 }  // namespace ras

@@ -7,6 +7,7 @@
 
 #include "arming/sort_unique.hpp"
 #include "base/errors.hpp"
+#include "grid/trippable_units.hpp"
 
 namespace ras {
 namespace {
@@ -59,6 +60,19 @@ void check_feeders(const GridModel& model, std::string_view name,
   }
 }
 
+void check_inhibited_units(const GridModel& model, const UnitSet& units) {
+  for (std::size_t index = 0; index < units.size(); ++index) {
+    if (find_trippable_unit(model, units[index]) == nullptr) {
+      throw InputError("inhibited_units: generator {} is not in the grid's trippable_units",
+                       get_generator_index(units[index]));
+    }
+    if (index > 0 && units[index] <= units[index - 1]) {
+      throw InputError("inhibited_units: generator {} is not in ascending order",
+                       get_generator_index(units[index]));
+    }
+  }
+}
+
 void check_caps(std::string_view name, const Caps& caps_mw, std::size_t size) {
   for (const auto& [index, cap_mw] : caps_mw) {
     if (index >= size) {
@@ -95,6 +109,12 @@ void parse_value(std::string_view name, const Json& value, std::uint32_t& out) {
     throw_type_error(name, value, "an integer from 0 to 4294967295");
   }
   out = static_cast<std::uint32_t>(number);
+}
+
+void parse_value(std::string_view name, const Json& value, UnitId& out) {
+  std::uint32_t generator = 0;
+  parse_value(name, value, generator);
+  out = UnitId{generator};
 }
 
 void parse_value(std::string_view name, const Json& value, ContingencyMode& out) {
@@ -211,6 +231,9 @@ void patch_field(const GridModel& model, const std::string& name, const Json& va
     parse_feeder_set(name, value, settings.inhibited_feeders);
   } else if (name == "unclassified_feeders") {
     parse_feeder_set(name, value, settings.unclassified_feeders);
+  } else if (name == "inhibited_units") {
+    parse_array(name, value, settings.inhibited_units);
+    sort_unique(settings.inhibited_units);
   } else {
     throw InputError("{:.60}: unknown setting", name);
   }
@@ -256,6 +279,7 @@ void validate_settings(const GridModel& model, const Settings& settings) {
   check_feeders(model, "protected_feeders", settings.protected_feeders);
   check_feeders(model, "inhibited_feeders", settings.inhibited_feeders);
   check_feeders(model, "unclassified_feeders", settings.unclassified_feeders);
+  check_inhibited_units(model, settings.inhibited_units);
 }
 
 Json convert_settings_to_json(const Settings& settings) {
@@ -266,6 +290,9 @@ Json convert_settings_to_json(const Settings& settings) {
                    {"inhibited_feeders", settings.inhibited_feeders}};
   if (!settings.unclassified_feeders.empty()) {
     document["unclassified_feeders"] = settings.unclassified_feeders;
+  }
+  if (!settings.inhibited_units.empty()) {
+    document["inhibited_units"] = settings.inhibited_units;
   }
   document["contingency_caps_mw"] =
       convert_caps_to_json(settings.contingency_caps_mw, settings.gains.size());

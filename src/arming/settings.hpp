@@ -50,13 +50,16 @@ struct Settings {
   std::set<ContingencyId> large_relief_contingencies;
   /// The protected_feeders that are so only until an operator classifies them. In ascending order.
   std::vector<FeederId> unclassified_feeders;
+  /// Registered units that are not tripped for the time being.
+  UnitSet inhibited_units;
 
   bool operator==(const Settings&) const = default;
+  static constexpr std::size_t min_field_count = 17;
   RAS_FIELDS(zone_priorities, gains, gain_scale, modes, protected_feeders, inhibited_feeders,
              branch_margin_percent, balance_margin_percent, priority_weight_percent,
              light_load_percent, peak_load_percent, min_relief_percent, contingency_caps_mw,
              zone_caps_mw, overfrequency_reclose_s, large_relief_contingencies,
-             unclassified_feeders)
+             unclassified_feeders, inhibited_units)
 };
 
 /// Zones in the order of their IDs, every gain 1, everything armed, and the model's protected
@@ -68,7 +71,7 @@ void validate_settings(const GridModel& model, const Settings& settings);
 
 /// An object with one member for each field; modes are "armed", "disarmed" or "test". Caps are
 /// arrays, with null for no cap, and allows_large_relief is an array of booleans.
-/// unclassified_feeders is omitted while it is empty.
+/// unclassified_feeders and inhibited_units are omitted while they are empty.
 nlohmann::json convert_settings_to_json(const Settings& settings);
 
 /// Returns settings with the members of patch replaced, and validated. zone_priorities, gains,

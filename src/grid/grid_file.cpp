@@ -48,6 +48,9 @@ void visit_fields(Generator& value, auto visit) {
   RAS_VISIT_OPTIONAL(governor_gain_mw_per_hz), RAS_VISIT_OPTIONAL(governor_max_mw);
   RAS_VISIT_OPTIONAL(governor_min_mw);
 }
+void visit_fields(TrippableUnit& value, auto visit) {
+  RAS_VISIT(generator), RAS_VISIT_OPTIONAL(cost), RAS_VISIT_OPTIONAL(response_ms);
+}
 void visit_fields(Feeder& value, auto visit) {
   RAS_VISIT(name), RAS_VISIT(bus), RAS_VISIT(load_mw), RAS_VISIT(is_protected);
   RAS_VISIT(underfrequency_stage), RAS_VISIT_OPTIONAL(is_retired), RAS_VISIT_OPTIONAL(asset_key);
@@ -82,6 +85,7 @@ void visit_fields(GridModel& value, auto visit) {
   RAS_VISIT(contingencies), RAS_VISIT(detector_sites);
   RAS_VISIT_OPTIONAL(groups), RAS_VISIT_OPTIONAL(ac), RAS_VISIT_OPTIONAL(retired_detector_sites);
   RAS_VISIT_OPTIONAL(embedded_dc_terminals);
+  RAS_VISIT_OPTIONAL(trippable_units), RAS_VISIT_OPTIONAL(max_generation_trip_mw);
 }
 
 #undef RAS_VISIT
@@ -97,7 +101,7 @@ using AcPointer = std::shared_ptr<const AcData>;
 
 template <typename T>
 Json write_value(T& value) {
-  if constexpr (Scalar<T>) {
+  if constexpr (Scalar<T> || std::is_same_v<T, UnitId>) {
     return value;
   } else if constexpr (std::is_same_v<T, ContingencyKind>) {
     return contingency_kind_names[static_cast<std::size_t>(value)];
@@ -146,7 +150,7 @@ void read_value(const Json& json, const std::string& path, T& value) {
   } else if constexpr (std::is_same_v<T, double>) {
     require_type(json.is_number(), path, "a number");
     json.get_to(value);
-  } else if constexpr (std::is_same_v<T, std::uint32_t>) {
+  } else if constexpr (std::is_same_v<T, std::uint32_t> || std::is_same_v<T, UnitId>) {
     require_type(json.is_number_unsigned() && json <= UINT32_MAX, path, "an unsigned integer");
     json.get_to(value);
   } else if constexpr (std::is_same_v<T, ContingencyKind>) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "base/unit_id.hpp"
 
 namespace ras {
 
@@ -77,6 +78,18 @@ struct Generator {
   RAS_FIELDS(bus, output_mw, capacity_mw, participation, inertia_mw_s, is_interconnector,
              is_in_service, is_retired, asset_key, governor_gain_mw_per_hz, governor_max_mw,
              governor_min_mw)
+};
+
+/// A unit that is contracted to be tripped for the relief of a branch.
+struct TrippableUnit {
+  UnitId generator{};
+  /// Of 1 MW, relative to 1 MW of customer load in the zone that is shed first.
+  double cost = 0.05;
+  /// From the command until its breaker has interrupted the current.
+  double response_ms = 50;
+
+  bool operator==(const TrippableUnit&) const = default;
+  RAS_FIELDS(generator, cost, response_ms)
 };
 
 /// All load is on feeders.
@@ -180,6 +193,9 @@ struct GridModel {
   /// The generators that are the ends of a DC line within one AC island. Its trip loses no supply
   /// and moves its power to the AC branches, which no kind of contingency describes.
   std::vector<std::uint32_t> embedded_dc_terminals;
+  std::vector<TrippableUnit> trippable_units;
+  /// The most output that one episode may trip. Present if trippable_units is not empty.
+  std::optional<double> max_generation_trip_mw;
 
   SubstationId get_feeder_substation(FeederId feeder) const {
     return buses[feeders[feeder].bus].substation;
@@ -190,9 +206,11 @@ struct GridModel {
   bool has_node_at_feeder(FeederId feeder) const {
     return !substations[get_feeder_substation(feeder)].is_ems_only;
   }
+  static constexpr std::size_t min_field_count = 13;
   /// Without ac.
   RAS_FIELDS(base_mva, frequency, zones, substations, buses, branches, generators, feeders,
-             contingencies, detector_sites, groups, retired_detector_sites, embedded_dc_terminals)
+             contingencies, detector_sites, groups, retired_detector_sites, embedded_dc_terminals,
+             trippable_units, max_generation_trip_mw)
 };
 
 }  // namespace ras

@@ -7,6 +7,7 @@
 #include "grid/ac_data.hpp"
 #include "grid/asset_keys.hpp"
 #include "grid/grid_file.hpp"
+#include "grid/trippable_units.hpp"
 
 namespace ras {
 namespace {
@@ -227,6 +228,7 @@ void validate_grid(const GridModel& model) {
   validate_element_keys("generators", model.generators);
   validate_contingencies(model);
   validate_groups(model);
+  validate_trippable_units(model);
   if (model.ac) {
     validate_ac_data(model, *model.ac);
   }

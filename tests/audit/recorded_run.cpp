@@ -55,7 +55,8 @@ json make_example_table() {
 }
 
 RecordedRunTest::RecordedRunTest()
-    : description_{{"scenario", "<example>"},
+    : grid_(make_grid()),
+      description_{{"scenario", "<example>"},
                    {"start_time_us", 0},
                    {"end_time_us", 9'000'000},
                    {"controllers", controller_count},
@@ -189,7 +190,7 @@ void RecordedRunTest::add_underfrequency_trip(double time_ms, int feeder, double
 
 std::vector<std::string> RecordedRunTest::list_violated_promises() {
   const std::filesystem::path& path = directory_.get_path();
-  std::ofstream(path / "grid.json") << format_grid(make_grid());
+  std::ofstream(path / "grid.json") << format_grid(grid_);
   std::ofstream(path / "run.json") << description_;
   std::filesystem::remove_all(path / "tables");
   std::filesystem::create_directory(path / "tables");

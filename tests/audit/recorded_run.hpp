@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "grid/grid_model.hpp"
 #include "sim/audit/audit.hpp"
 #include "tests/support/temporary_directory.hpp"
 
@@ -53,6 +54,7 @@ class RecordedRunTest : public testing::Test {
   TemporaryDirectory directory_;
   std::map<std::string, std::vector<json>> records_;
   std::map<std::string, json> tables_;
+  GridModel grid_;
   json description_;
   AuditResult result_;
   json summary_;

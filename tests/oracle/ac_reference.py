@@ -48,10 +48,10 @@ class AcGrid:
             (far, sparse.diags(far_own) @ far - sparse.diags(series / tap) @ near),
         ]
 
-    def solve(self, contingencies, bus_shed_mw):
+    def solve(self, contingencies, bus_shed_mw, tripped_units=()):
         """Return the solution and each branch's larger MVA, or None if there is no solution."""
         grid, buses, units = self.grid, self.data["buses"], self.data["generators"]
-        is_closed, is_running = grid.find_statuses(contingencies)
+        is_closed, is_running = grid.find_statuses(contingencies, tripped_units)
         ends = self._make_branch_matrices(is_closed)
 
         def sum_units(values):

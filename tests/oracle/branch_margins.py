@@ -20,7 +20,7 @@ def _maximize_change_mw(zone_changes_mw, feeder_norm_mw):
     return changes_mw[:count].sum() + rest * norm_mw
 
 
-def _compute_drift_margin_mw(outage, branch, bus_shed_mw):
+def compute_drift_margin_mw(outage, branch, bus_shed_mw):
     grid = outage.grid
     sensitivities = outage.compute_sensitivities(branch)
     following_mw = grid.setpoint_mw * outage.is_running * ~grid.generators["is_interconnector"]
@@ -46,7 +46,7 @@ def list_violations(outage, bus_shed_mw, gap=0.0):
     loadings = worst_mw / rating_mw
     violations = []
     for branch in np.argsort(-loadings)[: np.count_nonzero(loadings > MIN_LOADING)]:
-        margin_mw = _compute_drift_margin_mw(outage, branch, bus_shed_mw)
+        margin_mw = compute_drift_margin_mw(outage, branch, bus_shed_mw)
         excess_mw = worst_mw[branch] + margin_mw - (1 - gap) * rating_mw[branch]
         if excess_mw > 0:
             violations.append((branch, directions[branch], excess_mw))

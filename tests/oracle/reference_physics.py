@@ -46,10 +46,11 @@ class Grid:
         for overload in table.details["base_overloads"] if table else ():
             self.rating_mw[overload["branch"]] = overload["limit_mw"]
 
-    def find_statuses(self, contingencies):
-        """Return which branches and which generators are in service after the contingencies."""
+    def find_statuses(self, contingencies, units=()):
+        """Return which branches and which generators are in service after the outages."""
         is_closed = self.branches["is_in_service"].copy()
         is_running = self.generators["is_in_service"].copy()
+        is_running[list(units)] = False
         for contingency in (self.contingencies[index] for index in contingencies):
             statuses = is_closed if contingency["kind"] == "line" else is_running
             statuses[contingency["element"]] = False
@@ -79,11 +80,11 @@ class Grid:
 
 
 class Outage:
-    """The grid with some contingencies' elements out, factored afresh."""
+    """The grid with some contingencies' elements out and some units tripped, factored afresh."""
 
-    def __init__(self, grid, contingencies):
+    def __init__(self, grid, contingencies, units=()):
         self.grid = grid
-        is_closed, self.is_running = grid.find_statuses(contingencies)
+        is_closed, self.is_running = grid.find_statuses(contingencies, units)
         self._factor_network(is_closed)
 
         participation = self._sum_generators(grid.generators["participation"])

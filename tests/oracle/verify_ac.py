@@ -17,12 +17,12 @@ MAX_FAILED_COMBINATION_SHARE = 0.02
 MIN_JUSTIFIED_ALARM_SHARE = 0.9
 
 
-def compute_ac_loading(ac_grid, contingencies, bus_shed_mw):
+def compute_ac_loading(ac_grid, contingencies, bus_shed_mw, units=()):
     """Return the highest loading that the set raises by 1% or more from within the rating.
 
     It is infinite if there is no solution, or if a voltage falls below the minimum.
     """
-    solution = ac_grid.solve(contingencies, bus_shed_mw)
+    solution = ac_grid.solve(contingencies, bus_shed_mw, units)
     min_pu = ac_grid.data["min_voltage_pu"]
     if solution is None or ((abs(solution[0]) < min_pu) & (abs(ac_grid.start) >= min_pu)).any():
         return np.inf

@@ -104,6 +104,9 @@ TEST(Scenario, ErrorsNameTheLineAndTheKey) {
       {make_step("action = 'fail_relay'\ncontingencies = [0]\nrelay = 6"), ":6: relay is 6"},
       {make_step("action = 'test_breaker'\ncontingencies = [3]"), ":5: contingencies has the ID 3"},
       {make_step("action = 'jam_breakers'\nfeeders = [8]"), ":5: feeders has the ID 8"},
+      {make_step("action = 'jam_breakers'\nunits = [99]"), ":5: units has the ID 99"},
+      {"duration_s = 1\n[grid]\ntrippable_units = 'some'", R"(:3: trippable_units must be "none")"},
+      {"duration_s = 1\n[grid]\nmax_generation_trip_mw = -1", ":3: max_generation_trip_mw is -1"},
   };
   for (const auto& [text, expected] : cases) {
     EXPECT_THAT(get_error(text), HasSubstr(expected)) << text;

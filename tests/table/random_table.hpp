@@ -103,4 +103,35 @@ inline ArmingTable draw_storm_table() {
   return table;
 }
 
+/// Few units, so that lines share them, and most of them monitored.
+inline ArmingTable draw_unit_table(bool has_storm_budget) {
+  ArmingTable table = draw_table();
+  CommonSection& common = table.common;
+  common.uses_running_maximum = true;
+  common.max_generation_trip_kw = has_storm_budget ? draw_number(0, 120) : UINT32_MAX;
+  if (has_storm_budget) {
+    common.storm = {.assured_count = draw_number(0, 4), .budget = draw_number(0, 100)};
+  }
+  constexpr std::uint32_t unit_count = 4;
+  for (std::uint32_t index = 0; index < unit_count; ++index) {
+    const std::uint32_t output = draw_number(1, 50);
+    common.units.push_back({UnitId{3 * index}, index, output, output, output + draw_number(0, 5)});
+    if (draw_number(0, 4) > 0) {
+      common.units.back().contingency = index;
+    }
+  }
+  for (ContingencyId id = 0; id < random_contingency_count; ++id) {
+    ContingencyRule& rule = common.contingencies[id];
+    rule.loss = id < unit_count ? rule.loss : 0;
+    rule.supply = rule.loss;
+    rule.relief = draw_number(0, 40);
+    for (std::uint32_t index = 0; id >= unit_count && index < unit_count; ++index) {
+      if (draw_number(0, 2) == 0) {
+        rule.units.push_back(index);
+      }
+    }
+  }
+  return table;
+}
+
 }  // namespace ras

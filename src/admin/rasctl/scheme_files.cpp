@@ -10,6 +10,7 @@
 #include "grid/change/model_merge.hpp"
 #include "grid/element_names.hpp"
 #include "grid/grid_file.hpp"
+#include "grid/trippable_units.hpp"
 
 namespace ras::rasctl {
 namespace {
@@ -177,6 +178,7 @@ std::pair<GridModel, Settings> load_scheme(const SchemeFiles& files, const GridM
     }
   }
   validate_grid(grid);
+  reject_trippable_units(grid, files.grid_file);
   if (base.buses.empty()) {
     complete_asset_keys(grid);
   } else if (!files.feeders_file.empty()) {

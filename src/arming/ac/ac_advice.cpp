@@ -11,12 +11,13 @@ AcAdvice plan_ac_advice(const AcStudy& study, const ComputedTable& computed,
   constexpr int max_attempt_count = 6;
   const std::array contingencies = {contingency};
   const std::vector<FeederId> entry = get_test_entry(computed.table, contingency);
-  const EntryPhysics physics(study.get_model(), computed.details, contingencies);
+  const UnitSet units = get_test_units(computed.table.common, contingency);
+  const EntryPhysics physics(study.get_model(), computed.details, contingencies, units);
   const FlowSolution dc_solution = physics.solve_after_shed(entry);
 
   AcAdvice advice;
   std::vector<BranchOverload> relieved;
-  AcCase ac_case = study.solve_case(contingencies, entry);
+  AcCase ac_case = study.solve_case(contingencies, entry, units);
   for (int attempt = 0;
        attempt < max_attempt_count && ac_case.result.verdict == AcVerdict::overload; ++attempt) {
     const std::uint32_t branch = ac_case.result.branch;
@@ -31,7 +32,7 @@ AcAdvice plan_ac_advice(const AcStudy& study, const ComputedTable& computed,
     }
     std::vector<GeneratorChange> changes = plan_generator_changes(
         study.get_model(), physics.get_power_flow(), dc_solution, limits_mw, relieved);
-    ac_case = study.solve_case(contingencies, entry, changes);
+    ac_case = study.solve_case(contingencies, entry, units, changes);
     if (ac_case.result.verdict == AcVerdict::secure) {
       advice.generator_changes = std::move(changes);
     }

@@ -16,17 +16,19 @@ namespace ras {
 namespace {
 
 constexpr int max_round_count = 12;
+/// A line can try several sets of units, one after the other.
+constexpr int max_unit_round_count = 3 * max_round_count;
 /// Leaves rows of the linear program for the DC flows.
 constexpr std::ptrdiff_t max_requirement_count = 20;
 
-/// The progress of one contingency through the rounds.
+/// The progress of one contingency, with one set of units, through the rounds.
 class SingleCheck {
  public:
   /// Solves the entry unless it is that of the last round.
   void solve_entry(const AcStudy& study, ContingencyId id, std::vector<FeederId> entry,
-                   const Settings& settings, AcPairScreen& screen) {
+                   const UnitSet& units, const Settings& settings, AcPairScreen& screen) {
     if (entry_ != entry) {
-      const AcCase ac_case = study.solve_case({&id, 1}, entry);
+      const AcCase ac_case = study.solve_case({&id, 1}, entry, units);
       result_ = ac_case.result;
       screen.set_single(id, ac_case);
       unhandled_ = aim_ == Aim::none ? std::vector<AcViolation>{}
@@ -34,6 +36,9 @@ class SingleCheck {
       entry_ = std::move(entry);
     }
   }
+
+  /// The next solve_entry then solves any entry.
+  void reset_entry() { entry_.reset(); }
 
   /// Returns whether the requirements have changed.
   bool revise_requirements(const AcStudy& study) {
@@ -88,6 +93,27 @@ class SingleCheck {
   std::vector<AcViolation> unhandled_;
   std::vector<AcViolation> violations_;
   Aim aim_ = Aim::target;
+};
+
+/// The checks of one contingency. A requirement holds only for the units that it was found with.
+class ContingencyChecks {
+ public:
+  void solve_entry(const AcStudy& study, const ArmingTable& table, ContingencyId id,
+                   const Settings& settings, AcPairScreen& screen) {
+    if (UnitSet units = get_test_units(table.common, id); units != units_) {
+      get_check().reset_entry();
+      units_ = std::move(units);
+    }
+    get_check().solve_entry(study, id, get_test_entry(table, id), units_, settings, screen);
+  }
+
+  /// Of the last entry.
+  const UnitSet& get_units() const { return units_; }
+  SingleCheck& get_check() { return checks_[units_]; }
+
+ private:
+  UnitSet units_;
+  std::map<UnitSet, SingleCheck> checks_;
 };
 
 /// Whether the single's shortfall may be due to the allowances for reactive flow alone: each branch
@@ -146,32 +172,43 @@ AcFindings run_ac_check(const GridModel& model, const GridSnapshot& snapshot,
   options.includes_combinations = false;
 
   const double margin = settings.branch_margin_percent / 100;
-  std::vector<SingleCheck> checks(model.contingencies.size());
+  std::vector<ContingencyChecks> checks(model.contingencies.size());
+  const UnitCandidates* const candidates = options.unit_candidates;
+  const std::size_t candidate_count = candidates != nullptr ? candidates->size() : 0;
+  const int round_count = candidate_count > 0 ? max_unit_round_count : max_round_count;
   AcPairScreen screen(study);
   ComputedTable computed;
   bool has_changed = true;
   for (int round = 1; std::exchange(has_changed, false); ++round) {
     computed = compute_table(model, snapshot, settings, options);
     run_parallel_for(checks.size(), options.thread_count, [&](ContingencyId id) {
-      checks[id].solve_entry(study, id, get_test_entry(computed.table, id), settings, screen);
+      checks[id].solve_entry(study, computed.table, id, settings, screen);
     });
-    for (ContingencyId id = 0; id < checks.size() && round < max_round_count; ++id) {
+    for (ContingencyId id = 0; id < checks.size() && round < round_count; ++id) {
+      SingleCheck& check = checks[id].get_check();
+      const UnitSet& units = checks[id].get_units();
       const ContingencyDetails& single = computed.details.contingencies[id];
       const bool is_doubtful =
           is_short_by_allowance(model, single, corrections.branch_limits_mw, margin);
-      if (is_doubtful && checks[id].get_finding().result.verdict == AcVerdict::secure) {
+      if (is_doubtful && check.get_finding().result.verdict == AcVerdict::secure) {
         reduce_allowances(model, single, margin, corrections.branch_limits_mw);
         has_changed = true;
-      } else if ((is_doubtful || single.is_secure()) && checks[id].revise_requirements(study)) {
-        corrections.requirements[id] = checks[id].list_requirements();
+      } else if ((is_doubtful || single.is_secure()) && check.revise_requirements(study)) {
+        corrections.set_requirements(id, units, check.list_requirements());
         has_changed = true;
+      } else if (check.get_finding().result.has_failed() && id < candidate_count &&
+                 !(*candidates)[id].empty()) {
+        has_changed |= !std::exchange(corrections.unit_sets[{id, units}].has_failed, true);
       }
     }
   }
   std::vector<ContingencyId> secure_singles;
   for (ContingencyId id = 0; id < checks.size(); ++id) {
-    const AcFinding& finding = findings.singles.emplace_back(checks[id].get_finding());
-    corrections.checked_entries.push_back(checks[id].get_entry());
+    const AcFinding& finding = findings.singles.emplace_back(checks[id].get_check().get_finding());
+    corrections.checked_entries.push_back(checks[id].get_check().get_entry());
+    if (!checks[id].get_units().empty()) {
+      corrections.checked_units[id] = checks[id].get_units();
+    }
     if (finding.result.verdict == AcVerdict::secure &&
         computed.details.contingencies[id].is_secure()) {
       secure_singles.push_back(id);
@@ -186,6 +223,17 @@ AcFindings run_ac_check(const GridModel& model, const GridSnapshot& snapshot,
   }
   findings.suspect_pairs = screen.list_suspects(secure_singles);
   return findings;
+}
+
+UnitCandidates search_checked_candidates(const GridModel& model, const GridSnapshot& snapshot,
+                                         const Settings& settings, ComputeOptions options) {
+  AcCorrections corrections;
+  if (model.ac && !model.trippable_units.empty()) {
+    corrections.branch_limits_mw =
+        AcStudy(model, make_operating_point(model, snapshot)).compute_branch_limits_mw();
+  }
+  options.ac_corrections = &corrections;
+  return search_unit_candidates(model, snapshot, settings, options);
 }
 
 ComputedTable compute_checked_table(const GridModel& model, const GridSnapshot& snapshot,

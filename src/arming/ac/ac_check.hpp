@@ -16,4 +16,8 @@ AcFindings run_ac_check(const GridModel& model, const GridSnapshot& snapshot,
 ComputedTable compute_checked_table(const GridModel& model, const GridSnapshot& snapshot,
                                     const Settings& settings, const ComputeOptions& options = {});
 
+/// search_unit_candidates within the branch limits that the check starts with.
+UnitCandidates search_checked_candidates(const GridModel& model, const GridSnapshot& snapshot,
+                                         const Settings& settings, ComputeOptions options);
+
 }  // namespace ras

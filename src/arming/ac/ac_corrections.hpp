@@ -2,9 +2,12 @@
 
 // What the AC check asks of the DC calculation of a table.
 
+#include <map>
+#include <span>
 #include <vector>
 
 #include "base/ids.hpp"
+#include "base/unit_id.hpp"
 
 namespace ras {
 
@@ -16,15 +19,49 @@ struct ShedRequirement {
   double required_mw = 0;
 };
 
+/// What the check has found for a line with one set of its units, which may be empty.
+struct UnitSetCorrection {
+  /// Unused for the empty set.
+  std::vector<ShedRequirement> requirements;
+  /// No feeders make the entry pass, so a table prefers any other set.
+  bool has_failed = false;
+};
+
 struct AcCorrections {
   /// By branch: the DC flow at which it reaches its rating in MVA. It is positive and at most the
   /// rating, or 0 for an unrated branch. If empty, the ratings apply.
   std::vector<double> branch_limits_mw;
-  /// By contingency, or empty.
+  /// By contingency, or empty: for its entry with no unit.
   std::vector<std::vector<ShedRequirement>> requirements;
   /// By contingency, or empty: the entries that were checked. A table keeps one in place of its own
   /// plan if it is as secure and hardly larger, so that the result of the check still applies.
   std::vector<std::vector<FeederId>> checked_entries;
+  /// The units of those entries, where they have any.
+  std::map<ContingencyId, UnitSet> checked_units;
+  std::map<std::pair<ContingencyId, UnitSet>, UnitSetCorrection> unit_sets;
+
+  std::span<const ShedRequirement> get_requirements(ContingencyId id, const UnitSet& units) const {
+    if (units.empty()) {
+      return id < requirements.size() ? requirements[id] : std::span<const ShedRequirement>{};
+    }
+    const auto found = unit_sets.find({id, units});
+    return found != unit_sets.end() ? found->second.requirements
+                                    : std::span<const ShedRequirement>{};
+  }
+  /// requirements must have its size.
+  void set_requirements(ContingencyId id, const UnitSet& units, std::vector<ShedRequirement> rows) {
+    (units.empty() ? requirements[id] : unit_sets[{id, units}].requirements) = std::move(rows);
+  }
+  bool has_failed(ContingencyId id, const UnitSet& units) const {
+    const auto found = unit_sets.find({id, units});
+    return found != unit_sets.end() && found->second.has_failed;
+  }
+  /// Whether checked_entries has an entry of the contingency with these units.
+  bool is_checked(ContingencyId id, const UnitSet& units) const {
+    const auto found = checked_units.find(id);
+    return id < checked_entries.size() &&
+           (found == checked_units.end() ? units.empty() : found->second == units);
+  }
 };
 
 }  // namespace ras

@@ -81,8 +81,10 @@ void report_findings(const GridModel& model, const Settings& settings, const AcF
       finding = {};
       continue;
     }
-    finding.is_stale = !is_current || get_test_entry(computed.table, id) !=
-                                          findings.corrections.checked_entries[id];
+    finding.is_stale =
+        !is_current ||
+        !findings.corrections.is_checked(id, get_test_units(computed.table.common, id)) ||
+        get_test_entry(computed.table, id) != findings.corrections.checked_entries[id];
     if (finding.result.has_failed() && details.contingencies[id].is_secure()) {
       alarmed_cases.push_back({id});
       ContingencyDetails& single = details.contingencies[id];
@@ -139,7 +141,8 @@ AcFindings inherit_ac_findings(const GridModel& model, const ComputedTable& comp
       for (const FeederId feeder : entry) {
         requirement.bus_relief[model.feeders[feeder].bus] = 1;
       }
-      findings.corrections.requirements[id].push_back(std::move(requirement));
+      const UnitSet units = get_test_units(computed.table.common, id);
+      findings.corrections.set_requirements(id, units, {std::move(requirement)});
     }
   }
   std::ranges::copy_if(

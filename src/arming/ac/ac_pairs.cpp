@@ -28,7 +28,10 @@ std::map<ContingencySet, AcResult> find_failed_pairs(const GridModel& model,
   std::vector<AcResult> results(pairs.size());
   run_parallel_for(pairs.size(), thread_count, [&](std::size_t index) {
     const std::span members(pairs[index].begin(), pairs[index].end());
-    results[index] = study.solve_case(members, get_entry(computed.table, members)).result;
+    results[index] = study
+                         .solve_case(members, get_entry(computed.table, members),
+                                     get_unit_entry(computed.table.common, members))
+                         .result;
   });
   std::map<ContingencySet, AcResult> failed;
   for (std::size_t index = 0; index < pairs.size(); ++index) {

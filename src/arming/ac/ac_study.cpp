@@ -119,6 +119,12 @@ double AcStudy::compute_missing_shed_mw(const AcCase& ac_case) const {
     }
     topology.set_in_service(item, false);
   }
+  for (std::size_t unit = 0; unit < model_.generators.size(); ++unit) {
+    if (topology.generators[unit] && ac_case.inputs.generator_service[unit] == 0) {
+      remaining_share -= dc_power_flow_.get_slack_share(unit);
+      topology.generators[unit] = false;
+    }
+  }
   const auto sum_loads = [](const AcInputs& inputs) {
     return std::reduce(inputs.bus_load_mw.begin(), inputs.bus_load_mw.end());
   };
@@ -139,12 +145,15 @@ double AcStudy::compute_missing_shed_mw(const AcCase& ac_case) const {
 }
 
 AcCase AcStudy::solve_case(std::span<const ContingencyId> contingencies,
-                           std::span<const FeederId> feeders,
+                           std::span<const FeederId> feeders, const UnitSet& units,
                            std::span<const GeneratorChange> changes) const {
   AcCase ac_case{
       {contingencies.begin(), contingencies.end()}, {feeders.begin(), feeders.end()}, inputs_};
   for (const ContingencyId id : contingencies) {
     ac_case.inputs.set_service(model_.contingencies[id], 0);
+  }
+  for (const UnitId unit : units) {
+    ac_case.inputs.generator_service[get_generator_index(unit)] = 0;
   }
   for (const FeederId feeder : feeders) {
     ac_case.inputs.bus_load_mw[model_.feeders[feeder].bus] -= point_.feeder_mw[feeder];

@@ -33,9 +33,10 @@ class AcStudy {
   /// See AcCorrections.
   std::vector<double> compute_branch_limits_mw() const;
 
-  /// The result is unchecked if the outages split the main island or lie outside it.
+  /// The result is unchecked if the outages split the main island or lie outside it. A tripped
+  /// unit takes its voltage support with it.
   AcCase solve_case(std::span<const ContingencyId> contingencies, std::span<const FeederId> feeders,
-                    std::span<const GeneratorChange> changes = {}) const;
+                    const UnitSet& units, std::span<const GeneratorChange> changes = {}) const;
 
  private:
   bool is_within_main_island(const AcCase& ac_case) const;

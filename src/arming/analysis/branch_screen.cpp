@@ -112,8 +112,10 @@ class BranchScreen {
   void add_pairs(ContingencyId anchor, SuspectFlow& flow) {
     const EntryWeights& entry = transfers_.get_single_weights(anchor);
     const float factor = flow.distribution[anchor];
+    const Outage outage(outages_, {anchor});
     const float single_flow = flow.base + entry.compute_effect(flow.prefix_sums) +
-                              factor * transfers_.compute_power_mw(anchor, entry);
+                              factor * transfers_.get_single_power_mw(anchor) +
+                              flow.direction * outage.compute_unit_effect(flow.row);
     const auto& [center, radius] = transfers_.get_transfers_mw();
     const IntervalMatrix& power_shares = transfers_.get_power_shares_mw();
     const auto distribution = flow.distribution + factor * transfers_.get_couplings_into(anchor);
@@ -127,14 +129,13 @@ class BranchScreen {
     shares_(flow.own_contingencies) = excluded_bound;
     shares_[anchor] = excluded_bound;
     // An exact margin takes a solve for the row.
-    const Outage outage(outages_, {anchor});
     const float max_flow = single_flow + outage.compute_max_margin(flow.row);
     if (list_leading_members(shares_, 2, 1 - bound_tolerance - max_flow).empty()) {
       return;
     }
-    const float slack =
-        1 - single_flow -
-        outage.compute_margin(flow.row, transfers_.get_single_loads(anchor), flow.direction);
+    const float slack = 1 - single_flow -
+                        outage.compute_superset_margin(
+                            flow.row, transfers_.get_single_loads(anchor), flow.direction);
     if (scope_.applies_gains && slack < 0) {
       return;
     }

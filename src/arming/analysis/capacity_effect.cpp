@@ -10,6 +10,7 @@ CapacityEffect::CapacityEffect(const GridModel& model, const PowerFlow& power_fl
   const Eigen::Index first_element_row =
       sensitivities.get_row_count() - std::ssize(model.contingencies);
   effects_.setZero(Eigen::NoChange, sensitivities.get_row_count());
+  moves_mw_.setZero(Eigen::NoChange, std::ssize(generator_mw));
   for (int node = 1; node <= segment_count; ++node) {
     std::vector<double> shared_mw(generator_mw.begin(), generator_mw.end());
     for (std::size_t unit = 0; unit < shared_mw.size(); ++unit) {
@@ -25,6 +26,7 @@ CapacityEffect::CapacityEffect(const GridModel& model, const PowerFlow& power_fl
     moves.reserve(shared_mw.size() + load_mw.size());
     for (std::size_t unit = 0; unit < shared_mw.size(); ++unit) {
       moves.push_back({model.generators[unit].bus, limited_mw[unit] - shared_mw[unit]});
+      moves_mw_(node, Eigen::Index(unit)) = static_cast<float>(moves.back().power_mw);
     }
     for (FeederId feeder = 0; feeder < load_mw.size(); ++feeder) {
       moves.push_back({model.feeders[feeder].bus, feeder_mw[feeder] - load_mw[feeder]});
@@ -57,15 +59,17 @@ float CapacityEffect::compute_effect(const RowSum& sum, float deficit_mw) const 
   if (deficit_mw <= 0 || max_deficit_mw_ == 0) {
     return 0;
   }
-  const float position = segment_count * deficit_mw / max_deficit_mw_;
-  const int node = std::min(static_cast<int>(position), segment_count - 1);
-  const float fraction = position - static_cast<float>(node);
   float effect = 0;
   for (std::size_t index = 0; index < RowSum::max_size; ++index) {
-    const auto nodes = effects_.col(sum.rows[index]);
-    effect += sum.weights[index] * ((1 - fraction) * nodes[node] + fraction * nodes[node + 1]);
+    effect += sum.weights[index] * interpolate_column(effects_, sum.rows[index], deficit_mw);
   }
   return effect;
+}
+
+float CapacityEffect::compute_move_mw(std::uint32_t generator, float deficit_mw) const {
+  return deficit_mw <= 0 || max_deficit_mw_ == 0
+             ? 0
+             : interpolate_column(moves_mw_, generator, deficit_mw);
 }
 
 }  // namespace ras

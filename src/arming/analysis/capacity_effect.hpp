@@ -19,6 +19,8 @@ class CapacityEffect {
   /// The largest deficit that a table leaves, or 0 if no unit reaches its capacity by then.
   float get_max_deficit_mw() const { return max_deficit_mw_; }
   float compute_effect(const RowSum& sum, float deficit_mw) const;
+  /// The output that moves to the generator, beyond its share of the deficit.
+  float compute_move_mw(std::uint32_t generator, float deficit_mw) const;
   /// By row: bounds on the change for each MW of deficit. Each range includes 0. They are empty if
   /// get_max_deficit_mw() is 0.
   const FlowVector& get_min_slopes() const { return min_slopes_; }
@@ -28,9 +30,21 @@ class CapacityEffect {
  private:
   static constexpr int segment_count = 7;
 
+  using NodeArray = Eigen::Array<float, segment_count + 1, Eigen::Dynamic>;
+
+  /// Interpolates one column. Requires a positive deficit_mw and max_deficit_mw_.
+  float interpolate_column(const NodeArray& values, std::uint32_t column, float deficit_mw) const {
+    const float position = segment_count * deficit_mw / max_deficit_mw_;
+    const int node = std::min(static_cast<int>(position), segment_count - 1);
+    const float fraction = position - static_cast<float>(node);
+    return (1 - fraction) * values(node, column) + fraction * values(node + 1, column);
+  }
+
   float max_deficit_mw_ = 0;
   /// One column for each row of a flow vector: its effect at evenly spaced deficits from 0.
-  Eigen::Array<float, segment_count + 1, Eigen::Dynamic> effects_;
+  NodeArray effects_;
+  /// The same for each generator's move.
+  NodeArray moves_mw_;
   FlowVector min_slopes_;
   FlowVector max_slopes_;
   FlowVector slope_magnitudes_;

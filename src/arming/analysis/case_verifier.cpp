@@ -25,7 +25,9 @@ bool CaseVerifier::verify_case(const ContingencySet& contingencies, double max_s
                                VerificationResults& results) {
   max_shed_mw_ = max_shed_mw;
   const Outage outage(table_.get_outages(), contingencies, false);
-  bool is_secure = !outage.splits_grid();
+  const UnitTrips* const trips = table_.get_outages().get_unit_trips();
+  bool is_secure =
+      !outage.splits_grid() && (trips == nullptr || !trips->exceeds_cap(outage.get_units()));
   if (is_secure) {
     is_secure = secure_branches(outage, contingencies, results);
     if (contingencies.size() == ContingencySet::max_size && table_.can_have_terms(contingencies)) {

@@ -94,6 +94,8 @@ DriftExposure::DriftExposure(const GridModel& model, const ShedSensitivities& se
            bus.squares + change_mw * change_mw};
     zone_changes_mw[zone] += change_mw;
   }
+  const double load_mw = std::reduce(point.feeder_mw.begin(), point.feeder_mw.end());
+  dispatch_drifts_ = zone_changes_mw * (load_mw > 0 ? float(1 / load_mw) : 0);
   zone_changes_ =
       zone_changes_mw * compute_dispatch_effects(model, sensitivities, point).matrix().transpose();
   std::vector<std::uint32_t> rows(feeder_norms_.size());
@@ -128,8 +130,9 @@ void DriftExposure::add_rows(std::span<const std::uint32_t> rows,
   }
 }
 
-float DriftExposure::compute_margin(const RowSum& sum, std::span<const ShedLoad> shed) const {
-  Eigen::ArrayXf changes = Eigen::ArrayXf::Zero(zone_drifts_.size());
+float DriftExposure::compute_margin(const RowSum& sum, std::span<const ShedLoad> shed,
+                                    float unit_effect) const {
+  Eigen::ArrayXf changes = unit_effect * dispatch_drifts_;
   if (!shed.empty()) {
     std::array<const float*, RowSum::max_size> effects{};
     std::ranges::transform(sum.rows, effects.begin(),

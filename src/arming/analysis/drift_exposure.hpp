@@ -51,8 +51,10 @@ class DriftExposure {
   float get_min_drift() const { return zone_drifts_.minCoeff(); }
   float get_max_drift() const { return zone_drifts_.maxCoeff(); }
 
-  /// shed is in MW of the point's feeders.
-  float compute_margin(const RowSum& sum, std::span<const ShedLoad> shed) const;
+  /// shed is in MW of the point's feeders. unit_effect is the effect on the sum of the units that
+  /// are tripped, and so no longer follow the load.
+  float compute_margin(const RowSum& sum, std::span<const ShedLoad> shed,
+                       float unit_effect = 0) const;
   /// By row, with no outage: an upper bound on how much the shed changes its margin.
   FlowVector compute_max_margin_changes(std::span<const ShedLoad> shed) const;
 
@@ -67,6 +69,8 @@ class DriftExposure {
 
   const ShedSensitivities& sensitivities_;
   Eigen::ArrayXf zone_drifts_;
+  /// By zone: its drift as a fraction of the total load, which is also that of each unit's output.
+  Eigen::ArrayXf dispatch_drifts_;
   /// One column for each row: its change when each zone's load rises by its drift.
   Eigen::ArrayXXf zone_changes_;
   FlowVector feeder_norms_;

@@ -8,7 +8,7 @@
 namespace ras {
 
 EntryPhysics::EntryPhysics(const GridModel& model, const TableDetails& details,
-                           std::span<const ContingencyId> contingencies)
+                           std::span<const ContingencyId> contingencies, const UnitSet& units)
     : model_(model),
       point_(make_operating_point(model, details)),
       power_flow_(model, point_.topology),
@@ -20,7 +20,18 @@ EntryPhysics::EntryPhysics(const GridModel& model, const TableDetails& details,
   for (const ContingencyId id : contingencies) {
     topology.set_in_service(model.contingencies.at(id), false);
   }
+  UnitSet tripped = units;
+  std::erase_if(tripped,
+                [&](UnitId unit) { return !topology.generators[get_generator_index(unit)]; });
+  for (const UnitId unit : tripped) {
+    topology.generators[get_generator_index(unit)] = false;
+  }
   power_flow_ = intact.with_topology(std::move(topology));
+  for (const UnitId unit : tripped) {
+    const std::uint32_t index = get_generator_index(unit);
+    const bool is_in_main_island = power_flow_.get_island(model.generators[index].bus) == 0;
+    loss_mw_ += is_in_main_island ? point_.generator_mw[index] : 0;
+  }
   for (BusIndex bus = 0; bus < model.buses.size(); ++bus) {
     is_separated_.push_back(intact.get_island(bus) == 0 && power_flow_.get_island(bus) != 0);
   }

@@ -8,9 +8,9 @@ namespace ras {
 /// A full power flow of any set of contingencies, on the state that a table was computed for.
 class EntryPhysics {
  public:
-  /// The model must outlive this.
+  /// units are those that the entry trips. The model must outlive this.
   EntryPhysics(const GridModel& model, const TableDetails& details,
-               std::span<const ContingencyId> contingencies);
+               std::span<const ContingencyId> contingencies, const UnitSet& units = {});
 
   const PowerFlow& get_power_flow() const { return power_flow_; }
   /// Whether load leaves the main island, or another island loses a supply. Nothing balances those.
@@ -20,8 +20,8 @@ class EntryPhysics {
   }
   /// The load of the feeders that stay in the main island.
   double sum_main_island_mw(std::span<const FeederId> feeders) const;
-  /// The supply that the contingencies remove from the main island, beyond the table's balance
-  /// headroom.
+  /// The supply that the contingencies and the units remove from the main island, beyond the
+  /// table's balance headroom.
   double get_deficit_mw() const { return loss_mw_ - headroom_mw_; }
 
   /// The branches that have left the main island have no flow.

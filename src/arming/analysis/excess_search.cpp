@@ -6,6 +6,7 @@
 
 #include "arming/analysis/shed_bounds.hpp"
 #include "arming/sort_unique.hpp"
+#include "scheme/table/unit_rule.hpp"
 
 namespace ras {
 namespace {
@@ -38,7 +39,11 @@ class ExcessSearch {
   /// Returns whether the table has changed.
   bool run() {
     search_limit(0, limits_.caps_mw);
-    search_limit(limits_.surplus_mw, limits_.allowances_mw);
+    std::vector<double> allowances_mw = limits_.allowances_mw;
+    for (const ContingencyId id : armed_) {
+      allowances_mw[id] += limits_.compute_unit_allowance_mw({id});
+    }
+    search_limit(limits_.surplus_mw, allowances_mw);
     search_cuts();
     return has_changed_;
   }
@@ -58,7 +63,8 @@ class ExcessSearch {
     const ShedOrder& order = table_.get_order();
     const ContingencyRule& rule = table_.get_common().contingencies[id];
     const SingleBound bound = bound_single(order, table_.get_singles()[id].shed.members, rule.loss);
-    members_[id] = {order.unit_mw * rule.loss, order.unit_mw * double(sum_reserves(rule)),
+    const std::uint64_t loss = rule.loss + sum_unit_losses(table_.get_common(), rule);
+    members_[id] = {order.unit_mw * double(loss), order.unit_mw * double(sum_reserves(rule)),
                     order.unit_mw * bound.depth, bound.relief_mw,
                     rule.loss > 0 && rule.loss == rule.supply};
   }

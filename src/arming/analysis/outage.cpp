@@ -12,10 +12,15 @@ constexpr double min_determinant = 1e-4;
 }  // namespace
 
 Outage::Outage(const OutageModel& model, const ContingencySet& contingencies, bool applies_gains)
+    : Outage(model, contingencies, model.list_tripped_units(contingencies), applies_gains) {}
+
+Outage::Outage(const OutageModel& model, const ContingencySet& contingencies, UnitIndices units,
+               bool applies_gains)
     : model_(&model),
       contingencies_(contingencies),
       applies_gains_(applies_gains),
-      deficit_mw_(model.compute_deficit_mw(contingencies)) {
+      units_(std::move(units)),
+      deficit_mw_(model.compute_deficit_mw(contingencies, units_)) {
   Eigen::Matrix3d coupling = Eigen::Matrix3d::Identity();
   for (std::size_t row = 0; row < contingencies.size(); ++row) {
     splits_grid_ = splits_grid_ || model.splits_grid_[contingencies[row]] != 0;
@@ -48,7 +53,8 @@ Eigen::Vector3d Outage::get_interrupted_mw() const {
   Eigen::Vector3d interrupted_mw = Eigen::Vector3d::Zero();
   for (std::size_t member = 0; member < contingencies_.size(); ++member) {
     const double gain = applies_gains_ ? model_->gains_[contingencies_[member]] : 1;
-    interrupted_mw[Eigen::Index(member)] = gain * model_->intact_flows_[get_element_row(member)];
+    interrupted_mw[Eigen::Index(member)] = gain * model_->intact_flows_[get_element_row(member)] +
+                                           compute_unit_effect(get_element_row(member));
   }
   return interrupted_mw;
 }
@@ -67,6 +73,10 @@ void Outage::compute_flows(const FlowVector& shed_effect, FlowVector& flows) con
                    transfers[1] * second[row] + transfers[2] * third[row];
     }
   });
+  for (const std::uint32_t unit : units_) {
+    flows += float(model_->unit_trips_->get_units()[unit].output_mw) *
+             model_->unit_effects_.get_column(unit).head(count);
+  }
   for (const ContingencyId contingency : contingencies_) {
     for (const std::uint32_t row : model_->own_rows_[contingency]) {
       flows[row] = 0;
@@ -88,11 +98,14 @@ double Outage::compute_max_overload_mw(const FlowVector& shed_effect) const {
 void Outage::compute_max_excesses(const FlowVector& flows, const FlowVector& thresholds,
                                   FlowVector& excesses) const {
   const FlowVector& max_margins = model_->exposure_.get_max_margins();
+  const float deficit_mw =
+      units_.empty() ? deficit_mw_ : UnitEffects::max_imbalance_factor * deficit_mw_;
   Eigen::Vector3f drifts_mw = Eigen::Vector3f::Zero();
   for (std::size_t member = 0; member < contingencies_.size(); ++member) {
+    const auto row = static_cast<std::uint32_t>(get_element_row(member));
     drifts_mw += inverse_coupling_.col(Eigen::Index(member)).cast<float>().cwiseAbs() *
-                 (max_margins[get_element_row(member)] +
-                  model_->bound_capacity_effect(get_element_row(member), deficit_mw_));
+                 (max_margins[row] + model_->bound_capacity_effect(row, deficit_mw) +
+                  model_->unit_effects_.bound_error(units_, {{row, row, row, row}, {1}}));
   }
   const Eigen::Index count = std::ssize(model_->monitored_);
   excesses.resize(flows.size());
@@ -100,7 +113,7 @@ void Outage::compute_max_excesses(const FlowVector& flows, const FlowVector& thr
   const FlowVector& slopes =
       deficit_mw_ > 0 ? model_->capacity_effect_.get_slope_magnitudes() : max_margins;
   run_vectorized([=, excess = excesses.data(), flow = flows.data(), threshold = thresholds.data(),
-                  margin = max_margins.data(), slope = slopes.data(), deficit_mw = deficit_mw_,
+                  margin = max_margins.data(), slope = slopes.data(),
                   min_margin = model_->min_margin_, first = get_column(0), second = get_column(1),
                   third = get_column(2)] {
 #pragma omp simd
@@ -112,6 +125,10 @@ void Outage::compute_max_excesses(const FlowVector& flows, const FlowVector& thr
       excess[row] = std::abs(flow[row]) + max_margin + deficit_mw * slope[row] - threshold[row];
     }
   });
+  for (const std::uint32_t unit : units_) {
+    excesses += model_->unit_effects_.get_max_error_mw(unit) *
+                model_->unit_effects_.get_column(unit).head(count).cwiseAbs();
+  }
 }
 
 bool Outage::opens_row(std::uint32_t row) const {
@@ -138,12 +155,53 @@ RowSum Outage::make_row_sum(std::uint32_t row) const {
   return sum;
 }
 
+float Outage::compute_drift_margin(const RowSum& sum, std::span<const ShedLoad> shed) const {
+  return std::max(model_->min_margin_,
+                  model_->exposure_.compute_margin(
+                      sum, shed, model_->unit_effects_.compute_effect(units_, sum)));
+}
+
 float Outage::compute_margin(std::uint32_t row, std::span<const ShedLoad> shed,
                              float direction) const {
   const RowSum sum = make_row_sum(row);
-  const float effect = model_->capacity_effect_.compute_effect(sum, deficit_mw_);
-  return std::max(model_->min_margin_, model_->exposure_.compute_margin(sum, shed)) +
-         (direction * effect < 0 ? 0 : std::abs(effect));
+  if (units_.empty()) {
+    const float effect = model_->capacity_effect_.compute_effect(sum, deficit_mw_);
+    return compute_drift_margin(sum, shed) + (direction * effect < 0 ? 0 : std::abs(effect));
+  }
+  return compute_drift_margin(sum, shed) + model_->unit_effects_.compute_response_margin(
+                                               units_, sum, direction, compute_imbalance_mw(shed));
+}
+
+float Outage::compute_imbalance_mw(std::span<const ShedLoad> shed) const {
+  float imbalance_mw = 0;
+  for (const std::uint32_t index : units_) {
+    const AvailableUnit& unit = model_->unit_trips_->get_units()[index];
+    const bool is_member = std::ranges::count(contingencies_, unit.contingency) > 0;
+    imbalance_mw += is_member ? 0 : float(unit.output_mw);
+  }
+  for (const ContingencyId id : contingencies_) {
+    imbalance_mw += model_->signed_losses_mw_[id];
+  }
+  for (const ShedLoad& load : shed) {
+    imbalance_mw -= load.load_mw;
+  }
+  return imbalance_mw;
+}
+
+float Outage::compute_margin_slope(std::uint32_t row, std::span<const ShedLoad> shed,
+                                   float direction) const {
+  return model_->unit_effects_.compute_response_slope(units_, make_row_sum(row), direction,
+                                                      compute_imbalance_mw(shed));
+}
+
+float Outage::compute_superset_margin(std::uint32_t row, std::span<const ShedLoad> shed,
+                                      float direction) const {
+  if (units_.empty()) {
+    return compute_margin(row, shed, direction);
+  }
+  const RowSum sum = make_row_sum(row);
+  return compute_drift_margin(sum, shed) +
+         model_->unit_effects_.bound_response_margin(units_, sum, direction);
 }
 
 float Outage::compute_max_margin(std::uint32_t row) const {
@@ -152,6 +210,11 @@ float Outage::compute_max_margin(std::uint32_t row) const {
   float margin = 0;
   for (std::size_t index = 0; index < RowSum::max_size; ++index) {
     margin += std::abs(sum.weights[index]) * max_margins[sum.rows[index]];
+  }
+  if (!units_.empty()) {
+    const UnitEffects& effects = model_->unit_effects_;
+    return std::max(model_->min_margin_, margin) + effects.bound_error(units_, sum) +
+           effects.bound_response_margin({}, sum, 0);
   }
   return std::max(model_->min_margin_, margin) +
          std::abs(model_->capacity_effect_.compute_effect(sum, deficit_mw_));
@@ -172,9 +235,11 @@ Outage::Sensitivity Outage::make_sensitivity(const Loading& loading) const {
   }
   std::ranges::transform(sensitivity.rows_, sensitivity.bus_effects_.begin(),
                          [&](auto index) { return model_->sensitivities_.get_row(index).data(); });
-  const double unshed = model_->intact_flows_[row] + distribution.dot(get_interrupted_mw());
+  const double unshed = model_->intact_flows_[row] + compute_unit_effect(row) +
+                        distribution.dot(get_interrupted_mw());
   sensitivity.unshed_excess_mw_ =
       unit_mw * unshed + (loading.margin - monitored.target) * monitored.limit_mw;
+  sensitivity.margin_relief_ = loading.margin_slope * monitored.limit_mw;
   return sensitivity;
 }
 

@@ -118,6 +118,7 @@ OutageModel::OutageModel(const GridModel& model, const PowerFlow& power_flow,
       sensitivities_(make_sensitivities(model, power_flow, monitored_)),
       exposure_(model, sensitivities_, point,
                 list_zone_drifts(model, settings, options.measured_drifts), options.thread_count),
+      unit_trips_(options.unit_trips),
       min_margin_(exposure_.get_min_drift()) {
   for (const double gain : settings.gains) {
     gains_.push_back(gain * settings.gain_scale);
@@ -134,8 +135,15 @@ OutageModel::OutageModel(const GridModel& model, const PowerFlow& power_flow,
                       solution.generator_output_mw,
                       options.max_deficit_mw};
   for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
-    losses_mw_.push_back(
-        std::max(0.0F, float(get_lost_supply_mw(model, options.radial_lines, solution, id))));
+    signed_losses_mw_.push_back(
+        float(get_lost_supply_mw(model, options.radial_lines, solution, id)));
+    losses_mw_.push_back(std::max(0.0F, signed_losses_mw_.back()));
+  }
+  if (unit_trips_ != nullptr) {
+    unit_effects_ = {*unit_trips_,           power_flow,
+                     sensitivities_,         capacity_effect_,
+                     get_element_row(0),     exposure_.get_max_drift(),
+                     options.max_deficit_mw, options.max_surplus_mw};
   }
 
   base_flows_ = intact_flows_.head(std::ssize(monitored_));

@@ -11,9 +11,10 @@
 //   after  = before + sum over c in S of t[c] * outage column of c
 //
 // That is exact for the DC power flow, for lines and generators alike. A radial line acts as a
-// generator at its end in the main island, and the rows behind it no longer apply.
+// generator at its end in the main island, and the rows behind it no longer apply. The units
+// that the set's lines trip are part of before, as unit_effects.hpp describes.
 
-#include "arming/analysis/capacity_effect.hpp"
+#include "arming/analysis/unit_effects.hpp"
 #include "arming/settings.hpp"
 #include "grid/radial_lines.hpp"
 
@@ -41,6 +42,8 @@ struct Loading {
   /// The flow in that direction plus the margin, as a fraction of the limit.
   float fraction = 0;
   float margin = 0;
+  /// From Outage::compute_margin_slope, if the outage has units.
+  float margin_slope = 0;
 };
 
 struct OutageOptions {
@@ -53,12 +56,18 @@ struct OutageOptions {
   double max_deficit_mw = 0;
   /// Any other line with no parallel path splits the grid.
   RadialLines radial_lines;
+  /// Null if no entry trips a unit. It must outlive the model, which follows its selections.
+  const UnitTrips* unit_trips = nullptr;
+  /// With unit_trips: the most that an entry sheds beyond its lost supply.
+  double max_surplus_mw = 0;
 };
 
 class OutageModel {
  public:
   OutageModel(const GridModel& model, const PowerFlow& power_flow, const OperatingPoint& point,
               const FlowSolution& solution, const Settings& settings, const OutageOptions& options);
+  OutageModel(const OutageModel&) = delete;
+  OutageModel& operator=(const OutageModel&) = delete;
 
   /// These three have only the monitored rows.
   const FlowVector& get_base_flows() const { return base_flows_; }
@@ -97,12 +106,23 @@ class OutageModel {
   float compute_power_drift_mw(ContingencyId contingency, std::span<const ShedLoad> shed) const {
     const std::uint32_t row = get_element_row(contingency);
     return exposure_.compute_margin({{row, row, row, row}, {1}}, shed) +
-           bound_capacity_effect(row, compute_deficit_mw({contingency}));
+           bound_capacity_effect(row, compute_deficit_mw({contingency})) +
+           unit_effects_.bound_error(list_tripped_units({contingency}),
+                                     {{row, row, row, row}, {1}});
+  }
+  /// Null if no entry trips a unit.
+  const UnitTrips* get_unit_trips() const { return unit_trips_; }
+  const UnitEffects& get_unit_effects() const { return unit_effects_; }
+  UnitIndices list_tripped_units(const ContingencySet& contingencies) const {
+    return unit_trips_ == nullptr ? UnitIndices{} : unit_trips_->list_tripped(contingencies);
   }
   const CapacityEffect& get_capacity_effect() const { return capacity_effect_; }
   /// The argument of the CapacityEffect for a set; 0 if it has none.
   float compute_deficit_mw(const ContingencySet& contingencies) const {
-    float loss_mw = 0;
+    return compute_deficit_mw(contingencies, list_tripped_units(contingencies));
+  }
+  float compute_deficit_mw(const ContingencySet& contingencies, const UnitIndices& units) const {
+    float loss_mw = units.empty() ? 0 : float(unit_trips_->sum_output_mw(units));
     for (const ContingencyId id : contingencies) {
       loss_mw += losses_mw_[id];
     }
@@ -131,8 +151,11 @@ class OutageModel {
   ShedSensitivities sensitivities_;
   DriftExposure exposure_;
   CapacityEffect capacity_effect_;
-  /// By contingency: the supply that it removes.
+  const UnitTrips* unit_trips_;
+  UnitEffects unit_effects_;
+  /// By contingency: the supply that it removes, and the same with an export as a negative value.
   std::vector<float> losses_mw_;
+  std::vector<float> signed_losses_mw_;
   /// Allows for the errors of the measurements on a branch that drift hardly moves.
   float min_margin_;
   std::vector<std::uint32_t> base_overloads_;
@@ -148,15 +171,25 @@ class OutageModel {
   Eigen::MatrixXf outage_columns_;
 };
 
-/// The grid after up to three contingencies. The OutageModel must outlive it.
+/// The grid after up to three contingencies and the trips of their units. The OutageModel must
+/// outlive it.
 class Outage {
  public:
   /// With applies_gains, each element interrupts its gain times its real power.
   Outage(const OutageModel& model, const ContingencySet& contingencies, bool applies_gains = true);
+  /// With other units than the selected ones.
+  Outage(const OutageModel& model, const ContingencySet& contingencies, UnitIndices units,
+         bool applies_gains = true);
 
   /// Whether the outages island a bus, other than by a radial line, or remove the last governor. No
   /// other method applies then.
   bool splits_grid() const { return splits_grid_; }
+
+  const UnitIndices& get_units() const { return units_; }
+  /// Their effect on a row of a flow vector, before the outages.
+  float compute_unit_effect(std::uint32_t row) const {
+    return units_.empty() ? 0 : model_->unit_effects_.compute_effect(units_, row);
+  }
 
   /// Padded with the identity.
   const Eigen::Matrix3d& get_inverse_coupling() const { return inverse_coupling_; }
@@ -186,6 +219,13 @@ class Outage {
   /// shed. direction is +1 or -1, or 0 for either.
   float compute_margin(std::uint32_t row, std::span<const ShedLoad> shed,
                        float direction = 0) const;
+  /// The rise of that margin for each further MW of deficit. The model must have unit trips.
+  float compute_margin_slope(std::uint32_t row, std::span<const ShedLoad> shed,
+                             float direction) const;
+  /// compute_margin for any imbalance that the units' governors leave to the others, which further
+  /// contingencies and their sheds change.
+  float compute_superset_margin(std::uint32_t row, std::span<const ShedLoad> shed,
+                                float direction) const;
   /// An upper bound on compute_margin for any shed.
   float compute_max_margin(std::uint32_t row) const;
 
@@ -194,8 +234,9 @@ class Outage {
    public:
     /// The MW by which the flow falls for each MW shed at the bus.
     double get_relief(BusIndex bus) const {
-      return -(weights_[0] * bus_effects_[0][bus] + weights_[1] * bus_effects_[1][bus] +
-               weights_[2] * bus_effects_[2][bus] + weights_[3] * bus_effects_[3][bus]);
+      return margin_relief_ -
+             (weights_[0] * bus_effects_[0][bus] + weights_[1] * bus_effects_[1][bus] +
+              weights_[2] * bus_effects_[2][bus] + weights_[3] * bus_effects_[3][bus]);
     }
     /// The MW by which the flow plus the Loading's margin exceeds the branch's target.
     double get_excess_mw(const FlowVector& shed_effect) const;
@@ -208,6 +249,8 @@ class Outage {
     std::array<const float*, 1 + ContingencySet::max_size> bus_effects_{};
     std::array<double, 1 + ContingencySet::max_size> weights_{};
     double unshed_excess_mw_ = 0;
+    /// Any shed lessens the deficit that tripped units leave, and with it the margin.
+    double margin_relief_ = 0;
   };
   Sensitivity make_sensitivity(const Loading& loading) const;
 
@@ -219,10 +262,14 @@ class Outage {
   Eigen::Vector3d compute_distribution(std::uint32_t row) const;
   /// The element rows with no shed, gains included.
   Eigen::Vector3d get_interrupted_mw() const;
+  /// The supply that the outages and the units remove, less the shed.
+  float compute_imbalance_mw(std::span<const ShedLoad> shed) const;
+  float compute_drift_margin(const RowSum& sum, std::span<const ShedLoad> shed) const;
 
   const OutageModel* model_;
   ContingencySet contingencies_;
   bool applies_gains_;
+  UnitIndices units_;
   float deficit_mw_;
   bool splits_grid_ = false;
   Eigen::Matrix3d inverse_coupling_;

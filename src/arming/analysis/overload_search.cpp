@@ -6,7 +6,9 @@
 
 namespace ras {
 
-std::optional<Loading> OverloadSearch::find_excess(const Outage& outage, const RankSet& members,
+template <typename ListLoads>
+std::optional<Loading> OverloadSearch::search_rows(const Outage& outage,
+                                                   const ListLoads& list_loads,
                                                    const FlowVector& shed_effect,
                                                    const FlowVector& thresholds,
                                                    std::span<const Loading> ignored) {
@@ -27,7 +29,7 @@ std::optional<Loading> OverloadSearch::find_excess(const Outage& outage, const R
       return;
     }
     if (!std::exchange(has_shed_loads, true)) {
-      order_.list_shed_loads(members, shed_loads_);
+      list_loads();
     }
     loading.margin = outage.compute_margin(loading.row, shed_loads_, loading.direction);
     loading.fraction = std::abs(flows_[index]) + loading.margin;
@@ -36,7 +38,27 @@ std::optional<Loading> OverloadSearch::find_excess(const Outage& outage, const R
       worst = loading;
     }
   });
+  if (worst && !outage.get_units().empty()) {
+    worst->margin_slope = outage.compute_margin_slope(worst->row, shed_loads_, worst->direction);
+  }
   return worst;
+}
+
+std::optional<Loading> OverloadSearch::find_excess(const Outage& outage, const RankSet& members,
+                                                   const FlowVector& shed_effect,
+                                                   const FlowVector& thresholds,
+                                                   std::span<const Loading> ignored) {
+  const auto list_loads = [&] { order_.list_shed_loads(members, shed_loads_); };
+  return search_rows(outage, list_loads, shed_effect, thresholds, ignored);
+}
+
+std::optional<Loading> OverloadSearch::find_excess(const Outage& outage,
+                                                   std::span<const ShedLoad> loads,
+                                                   const FlowVector& shed_effect,
+                                                   const FlowVector& thresholds,
+                                                   std::span<const Loading> ignored) {
+  const auto list_loads = [&] { shed_loads_.assign(loads.begin(), loads.end()); };
+  return search_rows(outage, list_loads, shed_effect, thresholds, ignored);
 }
 
 }  // namespace ras

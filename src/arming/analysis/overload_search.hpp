@@ -23,8 +23,18 @@ class OverloadSearch {
   std::optional<Loading> find_excess(const Outage& outage, const RankSet& members,
                                      const FlowVector& shed_effect, const FlowVector& thresholds,
                                      std::span<const Loading> ignored);
+  /// The same with the margins after the shed of loads.
+  std::optional<Loading> find_excess(const Outage& outage, std::span<const ShedLoad> loads,
+                                     const FlowVector& shed_effect, const FlowVector& thresholds,
+                                     std::span<const Loading> ignored);
 
  private:
+  /// Calls list_loads only if a flow needs its exact margin.
+  template <typename ListLoads>
+  std::optional<Loading> search_rows(const Outage& outage, const ListLoads& list_loads,
+                                     const FlowVector& shed_effect, const FlowVector& thresholds,
+                                     std::span<const Loading> ignored);
+
   const OutageModel& outages_;
   const ShedOrder& order_;
   FlowVector flows_;

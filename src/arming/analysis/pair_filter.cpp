@@ -76,7 +76,8 @@ PairFilter::Single PairFilter::describe_single(ContingencyId contingency,
 
 bool PairFilter::has_disjoint_union_entry(const ContingencySet& pair) const {
   const auto& singles = views_.front().singles;
-  return !singles[pair[0]].own_members.intersects(singles[pair[1]].own_members) &&
+  return table_.get_outages().list_tripped_units(pair).empty() &&
+         !singles[pair[0]].own_members.intersects(singles[pair[1]].own_members) &&
          compute_balance_level(table_.get_common(), {pair.begin(), pair.end()}) == 0;
 }
 

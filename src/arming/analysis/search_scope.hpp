@@ -41,6 +41,24 @@ struct SearchScope {
         ranges.lower(index, id) += deficit_mw * effect.get_min_slopes()[rows[index]];
         ranges.upper(index, id) += deficit_mw * effect.get_max_slopes()[rows[index]];
       }
+      add_unit_ranges(id, rows, ranges);
+    }
+  }
+
+ private:
+  /// Another member may have tripped a unit already, so its range includes 0.
+  void add_unit_ranges(ContingencyId id, std::span<const std::uint32_t> rows,
+                       EffectRanges& ranges) const {
+    const OutageModel& outages = table.get_outages();
+    const UnitEffects& effects = outages.get_unit_effects();
+    for (const std::uint32_t unit : table.get_common().contingencies[id].units) {
+      const auto output_mw = float(outages.get_unit_trips()->get_units()[unit].output_mw);
+      for (Eigen::Index index = 0; index < std::ssize(rows); ++index) {
+        const float factor = effects.get_column(unit)[rows[index]];
+        const float error = effects.get_max_error_mw(unit) * std::abs(factor);
+        ranges.lower(index, id) += std::min(0.0F, output_mw * factor - error);
+        ranges.upper(index, id) += std::max(0.0F, output_mw * factor + error);
+      }
     }
   }
 };

@@ -82,7 +82,7 @@ class ShedEnvelope {
 
   std::uint32_t part_count_;
   /// By contingency: its loss, and the size of its entry.
-  std::vector<std::pair<std::uint32_t, std::size_t>> entry_sizes_;
+  std::vector<std::pair<std::uint64_t, std::size_t>> entry_sizes_;
   /// By contingency, in ascending order of the other member.
   std::vector<std::vector<Partner>> partners_;
   std::vector<BusLoad> loads_;

@@ -45,12 +45,13 @@ TransferBounds::TransferBounds(const SearchScope& scope)
   for (const ContingencyId id : scope.participants) {
     couplings_.col(id) = outages.get_outage_columns().col(id).tail(count);
     couplings_(id, id) = 0;
-    loses_supply_[id] = scope.table.get_common().contingencies[id].loss > 0 ? 1 : 0;
+    loses_supply_[id] = scope.table.compute_max_loss(id) > 0 ? 1 : 0;
     unshed_powers_mw_[id] = float(scope.applies_gains ? outages.get_gain(id) : 1) *
                             outages.get_intact_flows()[outages.get_element_row(id)];
     scope.table.compute_members({id}, entry);
     scope.prefix_index.compute_weights(entry.shed.members, single_weights_[id]);
-    single_powers_mw_[id] = compute_power_mw(id, single_weights_[id]);
+    single_powers_mw_[id] = compute_power_mw(id, single_weights_[id]) +
+                            Outage(outages, {id}).compute_unit_effect(outages.get_element_row(id));
     scope.table.get_order().list_shed_loads(entry.shed.members, single_loads_[id]);
     single_drifts_mw_[id] = outages.compute_power_drift_mw(id, single_loads_[id]);
   }
@@ -249,6 +250,7 @@ void TransferBounds::compute_power_changes(ContingencyId member, ContingencyId o
 void TransferBounds::compute_third_bounds(const ContingencySet& pair, const EntryWeights& entry,
                                           ThirdBounds& bounds) const {
   const OutageModel& outages = scope_.table.get_outages();
+  const UnitIndices units = outages.list_tripped_units(pair);
   bounds.extends_lists = loses_supply_;
   for (const ContingencyId member : pair) {
     for (const ShedEnvelope::Partner& partner : scope_.envelope.get_partners(member)) {
@@ -266,11 +268,13 @@ void TransferBounds::compute_third_bounds(const ContingencySet& pair, const Entr
     const ContingencyId id = pair[member];
     IntervalVector& changes_mw = bounds.power_changes_mw[member];
     compute_power_changes(id, pair[1 - member], bounds.extends_lists, changes_mw);
-    bounds.powers_mw[member] = compute_power_mw(id, entry);
+    const std::uint32_t row = outages.get_element_row(id);
+    bounds.powers_mw[member] =
+        compute_power_mw(id, entry) + outages.get_unit_effects().compute_effect(units, row);
     bounds.power_drifts_mw[member] =
-        outages.get_exposure().get_max_margins()[outages.get_element_row(id)] +
-        outages.bound_capacity_effect(outages.get_element_row(id),
-                                      outages.compute_deficit_mw(pair));
+        outages.get_exposure().get_max_margins()[row] +
+        outages.bound_capacity_effect(row, outages.compute_deficit_mw(pair)) +
+        outages.get_unit_effects().bound_error(units, {{row, row, row, row}, {1}});
     center += partner_effects_mw_.center.col(id);
     radius += partner_effects_mw_.radius.col(id);
   }

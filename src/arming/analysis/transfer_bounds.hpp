@@ -70,7 +70,12 @@ class TransferBounds {
     return single_loads_[contingency];
   }
 
-  /// The effect of an entry on the power of a contingency's element.
+  /// After the contingency's own feeders and units.
+  float get_single_power_mw(ContingencyId contingency) const {
+    return single_powers_mw_[contingency];
+  }
+
+  /// The effect of an entry's feeders on the power of a contingency's element.
   float compute_shed_effect_mw(ContingencyId contingency, const EntryWeights& entry) const {
     return entry.compute_effect(prefix_sums_.col(contingency));
   }
@@ -104,7 +109,7 @@ class TransferBounds {
   /// Element (c, d) is coupling(c, d); the diagonal is 0.
   Eigen::ArrayXXf couplings_;
   Eigen::ArrayXXf transposed_couplings_;
-  /// 1 for a loss of supply, and otherwise 0.
+  /// 1 for a loss of supply or a line that trips units, and otherwise 0.
   Eigen::ArrayXf loses_supply_;
   /// Gains included, if the scope applies them.
   Eigen::ArrayXf unshed_powers_mw_;

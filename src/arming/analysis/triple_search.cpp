@@ -105,7 +105,7 @@ class ThirdSearch {
         return;
       }
       ++result.evaluation_count;
-      if (is_insecure(suspect, third)) {
+      if (is_insecure(suspect, outage, third)) {
         result.insecure_cases.push_back({pair[0], pair[1], third});
       }
     }
@@ -116,12 +116,14 @@ class ThirdSearch {
   void list_thirds(const SuspectPair& suspect, const Outage& outage, std::uint32_t index) {
     const SuspectFlow& flow = *suspect.flows[index].flow;
     intact_flows_.push_back(flow.base + weights_.compute_effect(flow.prefix_sums));
-    const float pair_flow = bound_flow(suspect.pair, flow, intact_flows_.back(), max_flows_);
+    const float unit_effect = flow.direction * outage.compute_unit_effect(flow.row);
+    const float pair_flow =
+        bound_flow(suspect.pair, flow, intact_flows_.back() + unit_effect, max_flows_);
     exclude_thirds(suspect.flows[index], max_flows_);
     if (max_flows_.maxCoeff() + outage.compute_max_margin(flow.row) <= 1 - bound_tolerance) {
       return;
     }
-    const float limit = 1 - outage.compute_margin(flow.row, loads_, flow.direction);
+    const float limit = 1 - outage.compute_superset_margin(flow.row, loads_, flow.direction);
     if (!scope_.applies_gains || pair_flow <= limit) {
       visit_above(max_flows_, limit - bound_tolerance,
                   [&](Eigen::Index third) { third_flows_[third].push_back(index); });
@@ -162,7 +164,7 @@ class ThirdSearch {
     return pair_flow;
   }
 
-  bool is_insecure(const SuspectPair& suspect, ContingencyId third) {
+  bool is_insecure(const SuspectPair& suspect, const Outage& pair_outage, ContingencyId third) {
     const ContingencySet triple = {suspect.pair[0], suspect.pair[1], third};
     const Outage outage(scope_.table.get_outages(), triple);
     if (outage.splits_grid()) {
@@ -176,17 +178,21 @@ class ThirdSearch {
       powers_mw[member] = transfers_.compute_shed_effect_mw(id, added_weights_) +
                           (id == third ? transfers_.compute_power_mw(id, weights_)
                                        : bounds_.powers_mw[id == suspect.pair[0] ? 0 : 1]);
+      const std::uint32_t row = scope_.table.get_outages().get_element_row(id);
+      powers_mw[member] += outage.compute_unit_effect(row) -
+                           (id == third ? 0 : pair_outage.compute_unit_effect(row));
     }
     const Eigen::Vector3d transfers_mw = outage.get_inverse_coupling() * powers_mw;
     // A margin is slow to compute, and most insecure triples exceed the limit with the least one.
     near_flows_.clear();
     for (const std::uint32_t index : third_flows_[third]) {
       const SuspectFlow& flow = *suspect.flows[index].flow;
-      float value = intact_flows_[index] + added_weights_.compute_effect(flow.prefix_sums);
+      float value = intact_flows_[index] + added_weights_.compute_effect(flow.prefix_sums) +
+                    flow.direction * outage.compute_unit_effect(flow.row);
       for (Eigen::Index member = 0; member < 3; ++member) {
         value += flow.distribution[triple[member]] * static_cast<float>(transfers_mw[member]);
       }
-      if (value + scope_.table.get_outages().get_min_margin() > 1) {
+      if (outage.get_units().empty() && value + scope_.table.get_outages().get_min_margin() > 1) {
         return true;
       }
       if (value + outage.compute_max_margin(flow.row) > 1) {
@@ -219,7 +225,8 @@ class ThirdSearch {
   /// The present triple's whole entry, and the rows and flows that a margin may take to the limit.
   std::vector<std::pair<const SuspectFlow*, float>> near_flows_;
   std::vector<ShedLoad> triple_loads_;
-  /// By the index into SuspectPair::flows: the flow with the pair's shed, but with no outage.
+  /// By the index into SuspectPair::flows: the flow with the pair's feeders, but with no outage or
+  /// unit.
   std::vector<float> intact_flows_;
   /// By third member: the bound of the present flow.
   Eigen::ArrayXf max_flows_;

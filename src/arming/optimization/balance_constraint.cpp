@@ -22,6 +22,8 @@ constexpr double limit_error_hz = 0.1;
 constexpr int bisection_step_count = 8;
 /// After this many checks of triples, a pair with a doubtful triple is alarmed.
 constexpr std::size_t max_check_count = 2000;
+/// The same if lines trip units, which makes most lines losses of supply.
+constexpr std::size_t max_unit_check_count = 100'000;
 /// A triple can have two lines, and the delay of its shed needs some of the gap too.
 constexpr double max_unreserved_gap_share = 0.3;
 /// A relay's value can differ from the table's by this share through metering and drift.
@@ -156,27 +158,53 @@ BalanceConstraint::BalanceConstraint(const GridModel& model, const OperatingPoin
   compute_response_shares();
 }
 
-void BalanceConstraint::compute_response_shares() {
-  const FrequencyResponse intact = compute_response({}, 0);
-  const auto get_share = [](double rest, double total) { return total > 0 ? 1 - rest / total : 0; };
+ResponseShares BalanceConstraint::compute_shares(const FrequencyResponse& intact,
+                                                 const FrequencyResponse& rest) const {
+  const auto get_share = [](double part, double total) { return total > 0 ? 1 - part / total : 0; };
   // A unit's share grows as the others reach their limits, and falls once it reaches its own.
-  const auto find_max_share = [&](const GovernorCurve& rest, const GovernorCurve& total) {
+  const auto find_max_share = [&](const GovernorCurve& part, const GovernorCurve& total) {
     double share = 0;
     for (const double fraction : {0.0, 0.25, 0.5, 0.75, 1.0}) {
       const double deviation_hz = fraction * get_max_rise_hz(model_.frequency);
-      share = std::max(share, get_share(rest.compute_mean_gain_mw_per_hz(deviation_hz),
+      share = std::max(share, get_share(part.compute_mean_gain_mw_per_hz(deviation_hz),
                                         total.compute_mean_gain_mw_per_hz(deviation_hz)));
     }
     return share;
   };
+  const double inertia = get_share(rest.inertia_mw_s_per_hz, intact.inertia_mw_s_per_hz);
+  return {inertia, find_max_share(rest.raising_governors, intact.raising_governors),
+          std::max(inertia, find_max_share(rest.lowering_governors, intact.lowering_governors))};
+}
+
+ResponseShares BalanceConstraint::compute_unit_shares(UnitId unit) const {
+  return compute_shares(compute_response({}, 0), compute_response({}, 0, {unit}));
+}
+
+double BalanceConstraint::sum_unit_values(ContingencyId id, double AvailableUnit::*member) const {
+  return unit_trips_ == nullptr ? 0
+                                : unit_trips_->sum_values(unit_trips_->get_selection(id), member);
+}
+
+std::vector<double> BalanceConstraint::list_shares(const std::vector<double>& own_shares,
+                                                   double ResponseShares::*member) const {
+  std::vector<double> shares = own_shares;
+  for (ContingencyId id = 0; unit_trips_ != nullptr && id < shares.size(); ++id) {
+    for (const std::uint32_t index : unit_trips_->get_selection(id)) {
+      shares[id] += unit_trips_->get_units()[index].shares.*member;
+    }
+  }
+  return shares;
+}
+
+void BalanceConstraint::compute_response_shares() {
+  const FrequencyResponse intact = compute_response({}, 0);
   inertia_shares_ = governor_shares_ = lowering_shares_ = std::vector<double>(losses_mw_.size());
   for (ContingencyId id = 0; id < losses_mw_.size(); ++id) {
     if (model_.contingencies[id].kind != ContingencyKind::line || radial_lines_.is_radial(id)) {
-      const FrequencyResponse rest = compute_response(std::array{id}, 0);
-      inertia_shares_[id] = get_share(rest.inertia_mw_s_per_hz, intact.inertia_mw_s_per_hz);
-      governor_shares_[id] = find_max_share(rest.raising_governors, intact.raising_governors);
-      lowering_shares_[id] = std::max(
-          inertia_shares_[id], find_max_share(rest.lowering_governors, intact.lowering_governors));
+      const ResponseShares shares = compute_shares(intact, compute_response(std::array{id}, 0));
+      inertia_shares_[id] = shares.inertia;
+      governor_shares_[id] = shares.governor;
+      lowering_shares_[id] = shares.lowering;
     }
   }
 }
@@ -253,11 +281,14 @@ double BalanceConstraint::compute_max_unshed_mw() const {
 }
 
 double BalanceConstraint::compute_max_unreserved_mw() const {
+  return max_unreserved_gap_share * compute_stage_gap_mw();
+}
+
+double BalanceConstraint::compute_stage_gap_mw() const {
   const FrequencyModel& frequency = model_.frequency;
   const FrequencyResponse response = compute_response({}, 0);
-  return max_unreserved_gap_share *
-         (compute_max_loss_mw(response, frequency.nominal_hz - frequency.get_first_stage_hz()) -
-          compute_max_loss_mw(response, frequency.nominal_hz - frequency.security_limit_hz));
+  return compute_max_loss_mw(response, frequency.nominal_hz - frequency.get_first_stage_hz()) -
+         compute_max_loss_mw(response, frequency.nominal_hz - frequency.security_limit_hz);
 }
 
 double BalanceConstraint::compute_effective_loss_mw(ContingencyId contingency) const {
@@ -280,14 +311,22 @@ double BalanceConstraint::compute_max_deficit_mw() const {
 }
 
 FrequencyResponse BalanceConstraint::compute_response(std::span<const ContingencyId> lost,
-                                                      double shed_mw) const {
+                                                      double shed_mw,
+                                                      const UnitSet& tripped_units) const {
+  const auto remove_units = [&](Topology& topology) {
+    for (const UnitId unit : tripped_units) {
+      topology.generators[get_generator_index(unit)] = false;
+    }
+  };
   if (std::ranges::any_of(lost, [&](ContingencyId id) { return radial_lines_.is_radial(id); })) {
-    const OperatingPoint rest = remove_lost_parts(model_, radial_lines_, point_, lost);
+    OperatingPoint rest = remove_lost_parts(model_, radial_lines_, point_, lost);
+    remove_units(rest.topology);
     const double load_mw = std::reduce(rest.feeder_mw.begin(), rest.feeder_mw.end());
     return compute_frequency_response(model_, rest.topology, load_mw - shed_mw,
                                       solution_.generator_output_mw);
   }
   Topology topology = point_.topology;
+  remove_units(topology);
   for (const ContingencyId id : lost) {
     topology.set_in_service(model_.contingencies[id], false);
   }
@@ -311,6 +350,15 @@ bool BalanceConstraint::is_secure(const ContingencySet& contingencies, double sh
       shed_mw += losses_mw_[id];
     }
   }
+  // The units open with the feeders, so they lessen the shed, and add no loss before it.
+  UnitSet tripped_units;
+  double unit_mw = 0;
+  if (unit_trips_ != nullptr) {
+    const UnitIndices added = unit_trips_->list_added(contingencies);
+    unit_mw = unit_trips_->sum_output_mw(added);
+    shed_mw += unit_trips_->sum_values(added, &AvailableUnit::loss_mw);
+    tripped_units = unit_trips_->list_ids(added);
+  }
   for (const ContingencyId id : contingencies) {
     // A cap lowers the loss that the rule counts, but the single entry may use all of the cap.
     const double own_deficit_mw = uncapped_losses_mw_[id] - headroom_mw_;
@@ -319,8 +367,13 @@ bool BalanceConstraint::is_secure(const ContingencySet& contingencies, double sh
     }
     shed_mw = std::max(shed_mw, own_deficit_mw);
   }
-  return shed_mw <= sheddable_mw && compute_drop_hz({contingencies.begin(), contingencies.end()},
-                                                    loss_mw, shed_mw) <= max_drop_hz_;
+  if (shed_mw > sheddable_mw) {
+    return false;
+  }
+  shed_mw = std::max(0.0, shed_mw);
+  const FrequencyResponse response =
+      compute_response({contingencies.begin(), contingencies.end()}, shed_mw, tripped_units);
+  return compute_max_drop_hz(response, loss_mw, shed_mw - unit_mw, shed_delay) <= max_drop_hz_;
 }
 
 double BalanceConstraint::compute_safe_total_mw(const WorstCase& worst, double max_total_mw) const {
@@ -346,9 +399,12 @@ double BalanceConstraint::compute_safe_total_mw(const WorstCase& worst, double m
 CascadeLimits BalanceConstraint::compute_cascade_limits(double sheddable_mw) const {
   CascadeLimits limits;
   std::uint32_t permille_sum = 0;
+  const auto inertia_shares = list_shares(inertia_shares_, &ResponseShares::inertia);
+  const auto governor_shares = list_shares(governor_shares_, &ResponseShares::governor);
   for (ContingencyId id = 0; id < losses_mw_.size(); ++id) {
-    const double share = std::max(inertia_shares_[id], governor_shares_[id]);
-    limits.loss_kw.push_back(static_cast<std::uint32_t>(std::ceil(1000 * real_losses_mw_[id])));
+    const double share = std::max(inertia_shares[id], governor_shares[id]);
+    const double loss_mw = real_losses_mw_[id] + sum_unit_values(id, &AvailableUnit::output_mw);
+    limits.loss_kw.push_back(static_cast<std::uint32_t>(std::ceil(1000 * loss_mw)));
     limits.response_permille.push_back(static_cast<std::uint32_t>(std::ceil(1000 * share)));
     permille_sum += limits.response_permille.back();
   }
@@ -368,6 +424,8 @@ std::vector<ContingencySet> BalanceConstraint::list_insecure_cases(double shedda
   for (ContingencyId id = 0; id < losses_mw_.size(); ++id) {
     if (real_losses_mw_[id] > 0) {
       losses.emplace_back(std::max(losses_mw_[id], real_losses_mw_[id]), id);
+    } else if (const double loss_mw = sum_unit_values(id, &AvailableUnit::loss_mw); loss_mw > 0) {
+      losses.emplace_back(loss_mw, id);
     }
   }
   std::ranges::sort(losses, std::greater{});
@@ -380,7 +438,8 @@ std::vector<ContingencySet> BalanceConstraint::list_insecure_cases(double shedda
     const auto free_count = static_cast<double>(ContingencySet::max_size - prefix.size());
     for (std::size_t index = begin;
          index < losses.size() && free_count * losses[index].first > slack_mw; ++index) {
-      if (free_count == 1 && ++check_count > max_check_count) {
+      if (free_count == 1 &&
+          ++check_count > (unit_trips_ == nullptr ? max_check_count : max_unit_check_count)) {
         insecure_cases.push_back(prefix);
         return;
       }
@@ -394,8 +453,10 @@ std::vector<ContingencySet> BalanceConstraint::list_insecure_cases(double shedda
     }
   };
   constexpr std::size_t size = ContingencySet::max_size;
-  const WorstCase worst = {sum_largest(inertia_shares_, size), sum_largest(governor_shares_, size),
-                           sum_largest(undersheds_mw_, size)};
+  const WorstCase worst = {
+      sum_largest(list_shares(inertia_shares_, &ResponseShares::inertia), size),
+      sum_largest(list_shares(governor_shares_, &ResponseShares::governor), size),
+      sum_largest(undersheds_mw_, size)};
   search(search, {}, 0, compute_safe_total_mw(worst, headroom_mw_ + sheddable_mw));
   for (const auto& [loss_mw, id] : losses) {
     if (losses_mw_[id] < uncapped_losses_mw_[id] && !is_secure({id}, sheddable_mw)) {

@@ -44,6 +44,11 @@ class BalanceConstraint {
   double compute_max_power_mw(ContingencyId id) const;
   /// The larger of its shares of the inertia, and of the governors' response to a surplus.
   double get_lowering_share(ContingencyId id) const { return lowering_shares_[id]; }
+  ResponseShares compute_unit_shares(UnitId unit) const;
+  /// The frequency checks then count the units that each line trips. trips must outlive this.
+  void set_unit_trips(const UnitTrips& trips) { unit_trips_ = &trips; }
+  /// What a deficit can exceed the headroom by before it reaches the first under-frequency stage.
+  double compute_stage_gap_mw() const;
   /// Lowers what the balance rule counts, and with includes_single also the single entry's size.
   void limit_loss(ContingencyId id, double max_mw, bool includes_single);
   /// Load behind a radial line makes up for none of its loss. So the line's rule reaches deeper by
@@ -73,7 +78,14 @@ class BalanceConstraint {
   };
 
   void compute_response_shares();
-  FrequencyResponse compute_response(std::span<const ContingencyId> lost, double shed_mw) const;
+  ResponseShares compute_shares(const FrequencyResponse& intact,
+                                const FrequencyResponse& rest) const;
+  /// By contingency, with the units that it trips.
+  std::vector<double> list_shares(const std::vector<double>& own_shares,
+                                  double ResponseShares::*member) const;
+  double sum_unit_values(ContingencyId id, double AvailableUnit::*member) const;
+  FrequencyResponse compute_response(std::span<const ContingencyId> lost, double shed_mw,
+                                     const UnitSet& tripped_units = {}) const;
   /// The loss that the rule must assume for the contingency alone to be secure.
   double compute_effective_loss_mw(ContingencyId contingency) const;
   double compute_drop_hz(std::span<const ContingencyId> lost, double loss_mw, double shed_mw) const;
@@ -86,6 +98,7 @@ class BalanceConstraint {
   OperatingPoint point_;
   const FlowSolution& solution_;
   const RadialLines& radial_lines_;
+  const UnitTrips* unit_trips_ = nullptr;
   double load_mw_;
   /// From the frequency at the event to just above the first under-frequency stage.
   double max_drop_hz_;

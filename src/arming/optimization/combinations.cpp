@@ -26,6 +26,10 @@ constexpr std::size_t feeders_per_term = 8;
 constexpr std::size_t max_amendment_overrun = 100'000;
 /// With more insecure triples than this, only the coupled ones are amended.
 constexpr std::size_t max_selected_triple_count = 100;
+/// A unit's trip moves flows in the whole grid, so triples that are not coupled overload more
+/// branches. This many of those with a unit are amended last, with this many further terms.
+constexpr std::size_t max_unit_triple_count = 400;
+constexpr std::size_t max_unit_amendment_size = 400;
 /// See TripleSearchOptions.
 constexpr std::size_t max_evaluation_count = 20000;
 constexpr std::size_t max_triple_count = 3000;
@@ -47,7 +51,8 @@ class CombinationSearch {
       if (table.can_have_terms({id})) {
         const double load_mw =
             table.get_order().compute_load_mw(table.get_singles()[id].shed.members);
-        surpluses_mw_.emplace_back(load_mw - limits.allowances_mw[id], id);
+        surpluses_mw_.emplace_back(
+            load_mw - limits.allowances_mw[id] - limits.compute_unit_allowance_mw({id}), id);
       }
     }
     std::ranges::sort(surpluses_mw_, std::greater{});
@@ -74,6 +79,12 @@ class CombinationSearch {
     std::ranges::set_difference(list_miscounted_triples(pairs), selected,
                                 std::back_inserter(miscounted));
     verify_cases(miscounted, true);
+    const std::vector<ContingencySet> unit_triples =
+        select_unit_triples(insecure, merge_unique<ContingencySet>({selected, miscounted}));
+    amendment_budget_ = amendment_size_ + get_budget(max_unit_amendment_size);
+    verify_cases(unit_triples);
+    append(selected, unit_triples);
+    sort_unique(selected);
     std::ranges::set_difference(insecure, selected, std::back_inserter(summary_.insecure_cases));
   }
 
@@ -123,7 +134,7 @@ class CombinationSearch {
       }
       CaseEntry entry = table_.make_case_entry();
       for (const ContingencyId id : participants_) {
-        if (id == pair[0] || id == pair[1] || table_.get_common().contingencies[id].loss == 0) {
+        if (id == pair[0] || id == pair[1] || table_.compute_max_loss(id) == 0) {
           continue;
         }
         ContingencySet triple = pair;
@@ -156,7 +167,7 @@ class CombinationSearch {
       const auto batch = cases.first(std::min(cases.size(), cases_per_task * tasks_per_batch));
       cases = cases.subspan(batch.size());
       const Remedies remedies = {
-          .can_amend = amendment_size_ < get_budget(max_amendment_size),
+          .can_amend = amendment_size_ < amendment_budget_,
           .can_optimize = optimization_count_ < get_budget(max_optimization_count),
           .overdue_token = overdue_token_,
           .is_balance_only = is_balance_only,
@@ -181,7 +192,7 @@ class CombinationSearch {
   void apply_results(const VerificationResults& results) {
     std::vector<ContingencySet> insecure_cases = results.insecure_cases;
     for (const Amendment& amendment : results.amendments) {
-      if (amendment_size_ > get_budget(max_amendment_size) + max_amendment_overrun) {
+      if (amendment_size_ > amendment_budget_ + max_amendment_overrun) {
         insecure_cases.push_back(amendment.contingencies);
         continue;
       }
@@ -228,6 +239,22 @@ class CombinationSearch {
     return selected;
   }
 
+  /// Of the triples that are not verified. Both lists, and the result, are in ascending order.
+  std::vector<ContingencySet> select_unit_triples(
+      const std::vector<ContingencySet>& triples,
+      const std::vector<ContingencySet>& verified) const {
+    const OutageModel& outages = table_.get_outages();
+    std::vector<ContingencySet> selected;
+    if (outages.get_unit_trips() != nullptr) {
+      std::ranges::set_difference(triples, verified, std::back_inserter(selected));
+    }
+    std::erase_if(selected, [&](const ContingencySet& set) {
+      return set.size() < ContingencySet::max_size || outages.list_tripped_units(set).empty();
+    });
+    selected.resize(std::min(selected.size(), get_budget(max_unit_triple_count)));
+    return selected;
+  }
+
   const GridModel& model_;
   DraftTable& table_;
   const ShedLimits& limits_;
@@ -238,18 +265,22 @@ class CombinationSearch {
   PairSet insecure_pairs_;
   /// Of the armed singles, in descending order.
   std::vector<std::pair<double, ContingencyId>> surpluses_mw_;
+  std::size_t amendment_budget_ = get_budget(max_amendment_size);
   std::size_t amendment_size_ = 0;
   std::size_t optimization_count_ = 0;
 };
+
+bool has_empty_entry(const DraftTable& table, ContingencyId id) {
+  return table.get_singles()[id].shed.members.empty() &&
+         table.get_common().contingencies[id].units.empty();
+}
 
 /// The pairs and triples that need a shed for the balance, and in which a loss is not armed or a
 /// line lacks its reserves.
 std::vector<ContingencySet> list_miscounted_deficits(const DraftTable& table,
                                                      std::vector<ContingencyId> participants) {
   const CommonSection& common = table.get_common();
-  const auto get_loss = [&](ContingencyId id) -> std::uint64_t {
-    return common.contingencies[id].loss;
-  };
+  const auto get_loss = [&](ContingencyId id) { return table.compute_loss({id}); };
   std::erase_if(participants, [&](ContingencyId id) {
     return get_loss(id) == 0 && !table.get_singles()[id].lacks_reserves;
   });
@@ -291,7 +322,7 @@ VerificationSummary secure_table(const GridModel& model, DraftTable& table,
     }
     ++summary.case_count;
     if (verifier.verify_case({id}, 0, results) &&
-        (state == ContingencyState::armed || table.get_singles()[id].shed.members.empty()) &&
+        (state == ContingencyState::armed || has_empty_entry(table, id)) &&
         !std::ranges::binary_search(unbalanced_cases, ContingencySet{id})) {
       participants.push_back(id);
     }
@@ -304,6 +335,9 @@ VerificationSummary secure_table(const GridModel& model, DraftTable& table,
       CombinationSearch(model, table, limits, participants, options, summary).run();
       summary.is_overdue = options.overdue_token.stop_requested();
       append(summary.insecure_cases, list_miscounted_deficits(table, participants));
+      if (const UnitTrips* const trips = table.get_outages().get_unit_trips()) {
+        append(summary.insecure_cases, trips->list_sets_above_cap(participants));
+      }
     }
   }
   append(summary.insecure_cases, unbalanced_cases);

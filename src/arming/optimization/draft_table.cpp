@@ -2,6 +2,7 @@
 
 #include "arming/analysis/pair_set.hpp"
 #include "scheme/table/entry.hpp"
+#include "scheme/table/unit_rule.hpp"
 
 namespace ras {
 namespace {
@@ -28,6 +29,24 @@ DraftTable::DraftTable(const OutageModel& outages, const ShedOrder& order, Commo
 std::uint64_t DraftTable::get_level(const DraftConstraint& list, const CaseEntry& entry) const {
   const auto index = list_indices_.find(&list);
   return index == list_indices_.end() ? 0 : entry.levels[index->second];
+}
+
+std::uint64_t DraftTable::compute_max_loss(ContingencyId id) const {
+  const ContingencyRule& rule = common_.contingencies[id];
+  return rule.units.empty() ? rule.loss
+                            : std::max(sum_unit_losses(common_, rule), sum_reserves(rule));
+}
+
+std::uint64_t DraftTable::compute_loss(const ContingencySet& contingencies) const {
+  std::uint64_t loss = 0;
+  for (const ContingencyId id : contingencies) {
+    loss += common_.contingencies[id].loss;
+  }
+  if (common_.units.empty()) {
+    return loss;
+  }
+  const auto visit_events = [&](const auto& visit) { std::ranges::for_each(contingencies, visit); };
+  return loss + UnitSelection(common_, visit_events).compute_added_loss();
 }
 
 void DraftTable::index_last_term(std::uint32_t constraint) {
@@ -174,11 +193,7 @@ double DraftTable::compute_unamended_load_mw(const ContingencySet& contingencies
 
 double DraftTable::compute_min_load_mw(const ContingencySet& triple) const {
   const auto compute_deficit_mw = [&](const ContingencySet& set) {
-    double deficit = -double(common_.balance_headroom);
-    for (const ContingencyId id : set) {
-      deficit += common_.contingencies[id].loss;
-    }
-    return order_.unit_mw * std::max(0.0, deficit);
+    return order_.unit_mw * std::max(0.0, double(compute_loss(set)) - common_.balance_headroom);
   };
   double min_load_mw = 0;
   for (const ContingencySet& pair : list_pairs(triple)) {
@@ -197,7 +212,7 @@ void DraftTable::compute_added_members(const ContingencySet& triple, Contingency
   RankSet& members = entry.shed.members;
   members.clear();
   if (const ContingencyRule& rule = common_.contingencies[third];
-      rule.loss > 0 || !rule.credits.empty()) {
+      rule.loss > 0 || !rule.credits.empty() || !rule.units.empty()) {
     insert_balance_members(triple, members);
   }
   members.insert_all(singles_[third].shed.members);

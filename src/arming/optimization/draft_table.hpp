@@ -56,6 +56,12 @@ class DraftTable {
     });
   }
 
+  /// The most that the contingency adds to a balance level, apart from the reserves of a line that
+  /// trips no unit.
+  std::uint64_t compute_max_loss(ContingencyId id) const;
+  /// The loss that the balance counts for the set, with each of its units once.
+  std::uint64_t compute_loss(const ContingencySet& contingencies) const;
+
   CaseEntry make_case_entry() const { return {Shed(outages_, order_)}; }
   /// Applies the entry rule, as table/entry.hpp will to the finished table. The terms of triples
   /// are left out, and a single entry counts even if its contingency is not armed.

@@ -32,13 +32,15 @@ constexpr std::array target_gaps = {0.005, 0.02, 0.05};
 class GroupStudy {
  public:
   GroupStudy(const GridModel& model, const Settings& settings, const TableDetails& details,
-             std::span<const double> limits_mw, std::span<const ContingencyId> members)
+             std::span<const double> limits_mw, std::span<const ContingencyId> members,
+             UnitSet units)
       : model_(model),
         settings_(settings),
         details_(details),
         limits_mw_(limits_mw),
         members_(members),
-        physics_(model, details, members) {}
+        units_(std::move(units)),
+        physics_(model, details, members, units_) {}
 
   ContingencyDetails describe_entry(std::span<const FeederId> feeders) const {
     ContingencyDetails entry{.armed_mw = float(get_total_mw(details_, feeders)),
@@ -46,12 +48,15 @@ class GroupStudy {
     for (const ContingencyId id : members_) {
       entry.flow_mw += details_.contingencies[id].flow_mw;
     }
+    for (const UnitId unit : units_) {
+      entry.unit_mw += details_.generator_mw[get_generator_index(unit)];
+    }
     entry.required_mw = entry.armed_mw;
     const bool is_listed = is_alarmed(details_, members_);
     if (!is_listed && members_.size() <= details_.max_verified_size) {
       return entry;
     }
-    const EntrySecurity security = assess_entry(model_, details_, members_, feeders);
+    const EntrySecurity security = assess_entry(model_, details_, members_, feeders, units_);
     entry.overloads = list_overloads(feeders);
     const double overload_mw = entry.overloads.empty() ? 0 : entry.overloads.front().overload_mw;
     entry.shortfall_mw = float(security.deficit_mw + std::max(0.0, overload_mw));
@@ -73,7 +78,7 @@ class GroupStudy {
   std::vector<FeederId> plan_amendment(const std::vector<FeederId>& entry) const {
     const double entry_mw = physics_.sum_main_island_mw(entry);
     if (list_overloads(entry).empty() &&
-        assess_entry(model_, details_, members_, entry).deficit_mw == 0) {
+        assess_entry(model_, details_, members_, entry, units_).deficit_mw == 0) {
       return {};
     }
     ReliefProblem problem{
@@ -208,6 +213,7 @@ class GroupStudy {
   const TableDetails& details_;
   std::span<const double> limits_mw_;
   std::span<const ContingencyId> members_;
+  UnitSet units_;
   EntryPhysics physics_;
 };
 
@@ -265,7 +271,8 @@ void secure_named_groups(const GridModel& model, const Settings& settings,
                          [&](auto id) { return topology.is_in_service(model.contingencies[id]); });
     std::ranges::sort(members);
     if (members.size() > ContingencySet::max_size) {
-      const GroupStudy study(model, settings, details, limits_mw, members);
+      const GroupStudy study(model, settings, details, limits_mw, members,
+                             get_unit_entry(computed.table.common, members));
       const std::vector<FeederId> entry = get_entry(computed.table, members);
       amendments[index].feeders = study.plan_amendment(entry);
       if (amendments[index].feeders.empty()) {
@@ -287,10 +294,12 @@ void secure_named_groups(const GridModel& model, const Settings& settings,
   // One group's amendment can change another's entry, so the verdicts come last.
   run_parallel_for(groups.size(), options.thread_count, [&](std::size_t index) {
     auto& [members, entry] = groups[index];
-    entry = GroupStudy(model, settings, details, limits_mw, members)
+    entry = GroupStudy(model, settings, details, limits_mw, members,
+                       get_unit_entry(computed.table.common, members))
                 .describe_entry(get_entry(computed.table, members));
     // What the storm budget withholds depends on the order of the events.
-    if (entry.is_secure() && !list_withheld_feeders(computed.table, members).empty()) {
+    if (entry.is_secure() && (!list_withheld_feeders(computed.table, members).empty() ||
+                              has_withheld_units(computed.table.common, members))) {
       entry.insecurity = Insecurity::frequency;
     }
   });

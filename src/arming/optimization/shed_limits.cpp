@@ -22,7 +22,8 @@ ContingencySet remove_member(const ContingencySet& contingencies, ContingencyId 
 double compute_uncapped_shed_mw(const ShedLimits& limits, const ContingencySet& contingencies,
                                 double reserved_mw) {
   double loss_mw = 0;
-  double allowed_mw = limits.surplus_mw - reserved_mw;
+  double allowed_mw =
+      limits.surplus_mw - reserved_mw + limits.compute_unit_allowance_mw(contingencies);
   double import_mw = 0;
   for (const ContingencyId id : contingencies) {
     for (const ContingencyId line : contingencies) {
@@ -40,6 +41,9 @@ double compute_uncapped_shed_mw(const ShedLimits& limits, const ContingencySet& 
           cut.lines.is_subset_of({contingencies.begin(), contingencies.end()}) ? cut.import_mw : 0;
     }
   }
+  if (const UnitTrips* const trips = limits.unit_trips) {
+    loss_mw += std::max(0.0, trips->sum_output_mw(trips->list_added(contingencies)) - reserved_mw);
+  }
   return std::max(loss_mw, allowed_mw - std::min(import_mw, max_cut_share * limits.surplus_mw));
 }
 
@@ -47,6 +51,20 @@ double compute_uncapped_shed_mw(const ShedLimits& limits, const ContingencySet& 
 
 double ShedLimits::limit_export_mw(double export_mw) const {
   return std::min(export_mw, max_cut_share * surplus_mw / 2);
+}
+
+double ShedLimits::compute_allowance_mw(const AvailableUnit& unit) const {
+  return unit.output_mw * (1 / max_load_growth - damping_share) - surplus_mw * unit.shares.lowering;
+}
+
+double ShedLimits::compute_unit_allowance_mw(const ContingencySet& contingencies) const {
+  double allowance_mw = 0;
+  if (unit_trips != nullptr) {
+    for (const std::uint32_t index : unit_trips->list_added(contingencies)) {
+      allowance_mw += compute_allowance_mw(unit_trips->get_units()[index]);
+    }
+  }
+  return allowance_mw;
 }
 
 double ShedLimits::compute_max_shed_mw(const ContingencySet& contingencies,
@@ -68,13 +86,13 @@ ShedLimits make_shed_limits(const GridModel& model, const GridSnapshot& snapshot
   limits.relief_bound = {settings, balance.get_main_island().feeder_mw};
   limits.radial_lines = balance.get_radial_lines();
   const FrequencyModel& frequency = model.frequency;
-  const double damping_share =
+  limits.damping_share =
       frequency.load_damping_pu * get_max_rise_hz(frequency) / frequency.nominal_hz;
   for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
     const double loss_mw = balance.get_real_loss_mw(id);
     limits.losses_mw.push_back(loss_mw);
     const double response_mw =
-        limits.surplus_mw * balance.get_lowering_share(id) + damping_share * loss_mw;
+        limits.surplus_mw * balance.get_lowering_share(id) + limits.damping_share * loss_mw;
     limits.response_shares.push_back(
         response_mw < limits.surplus_mw ? response_mw / limits.surplus_mw : 1);
     const Contingency& contingency = model.contingencies[id];

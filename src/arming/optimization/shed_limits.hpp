@@ -29,9 +29,16 @@ struct ShedLimits {
   double max_miscounted_mw = 0;
   ReliefBound relief_bound;
   RadialLines radial_lines;
+  /// The share of a shed that it takes from the surplus, because its damping goes with it.
+  double damping_share = 0;
+  /// Null if no entry trips a unit. It must outlive this.
+  const UnitTrips* unit_trips = nullptr;
 
   /// The part of exports_mw that allowances_mw has, so that a large export leaves room for relief.
   double limit_export_mw(double export_mw) const;
+  /// What a unit's trip adds to surplus_mw, as in allowances_mw, and the sum over a set's units.
+  double compute_allowance_mw(const AvailableUnit& unit) const;
+  double compute_unit_allowance_mw(const ContingencySet& contingencies) const;
   /// Leaves reserved_mw of the surplus unused.
   double compute_max_shed_mw(const ContingencySet& contingencies, double reserved_mw = 0) const;
 };

@@ -12,9 +12,9 @@ namespace {
 
 /// Of the safe surplus, for relief that security does not depend on. Three such entries fit.
 constexpr double optional_relief_share = 0.25;
-/// A trim removes at least this share of an entry's relief or of a mean feeder, which bounds the
-/// number of trims.
-constexpr double min_trim_share = 0.1;
+/// Of the gap to the first under-frequency stage. The rest is for the response that goes with the
+/// tripped units, and for drift.
+constexpr double silent_gap_share = 0.75;
 
 std::uint32_t convert_to_kw(double power_mw) {
   return static_cast<std::uint32_t>(std::min<double>(1000 * power_mw, UINT32_MAX));
@@ -36,13 +36,16 @@ std::optional<std::vector<Rank>> find_ranks(const ShedOrder& order,
 
 }  // namespace
 
-SinglePlanner::SinglePlanner(DraftTable& table, BalanceConstraint& balance,
+SinglePlanner::SinglePlanner(const GridModel& model, DraftTable& table, BalanceConstraint& balance,
                              const ShedLimits& limits,
                              std::vector<std::vector<Rank>> credited_ranks,
-                             const AcCorrections* corrections)
-    : table_(table),
+                             const AcCorrections* corrections, UnitTrips* unit_trips)
+    : model_(model),
+      table_(table),
       balance_(balance),
       limits_(limits),
+      corrections_(corrections),
+      unit_trips_(unit_trips),
       base_plan_(plan_base_shed(table.get_outages(), table.get_order(),
                                 optional_relief_share * limits.surplus_mw)),
       goals_(credited_ranks.size()),
@@ -53,12 +56,25 @@ SinglePlanner::SinglePlanner(DraftTable& table, BalanceConstraint& balance,
     goal.max_shed_mw = limits.compute_max_shed_mw({id});
     goal.max_optional_relief_mw =
         std::max(optional_relief_share * limits.surplus_mw, table.get_order().max_overshoot_mw);
-    if (corrections != nullptr && id < corrections->requirements.size()) {
-      goal.requirements = corrections->requirements[id];
+    apply_ac_corrections(id, {});
+  }
+  if (unit_trips != nullptr) {
+    rank_costs_.assign(table.get_order().feeders.size(), 1);
+    for (const BusGroup& group : table.get_order().groups) {
+      std::ranges::for_each(group.ranks, [&](Rank rank) { rank_costs_[rank] = group.cost; });
     }
-    if (corrections != nullptr && id < corrections->checked_entries.size()) {
-      goal.checked_ranks = find_ranks(table.get_order(), corrections->checked_entries[id]);
-    }
+    max_silent_deficit_mw_ =
+        balance.get_headroom_mw() + silent_gap_share * balance.compute_stage_gap_mw();
+  }
+}
+
+void SinglePlanner::apply_ac_corrections(ContingencyId id, const UnitSet& units) {
+  if (corrections_ != nullptr) {
+    goals_[id].requirements = corrections_->get_requirements(id, units);
+    goals_[id].checked_ranks =
+        corrections_->is_checked(id, units)
+            ? find_ranks(table_.get_order(), corrections_->checked_entries[id])
+            : std::nullopt;
   }
 }
 
@@ -77,7 +93,15 @@ void SinglePlanner::plan_single(ContingencyId id) {
   rule.power_kw = convert_to_kw(balance_.compute_power_mw(id));
   rule.min_power_kw = convert_to_kw(balance_.compute_min_power_mw(id));
   SingleEntry single{.shed = Shed(table_.get_outages(), order)};
-  if (rule.state != ContingencyState::out_of_service) {
+  if (unit_trips_ != nullptr && !unit_trips_->get_selection(id).empty()) {
+    if (std::optional<SingleEntry> entry = compute_unit_entry(id)) {
+      single = std::move(*entry);
+      rule.units = unit_trips_->get_selection(id);
+    } else {
+      select_units(id, {});
+    }
+  }
+  if (rule.state != ContingencyState::out_of_service && rule.units.empty()) {
     const double own_loss = order.round_up_to_units(balance_.get_uncapped_loss_mw(id));
     goals_[id].deficit_mw = order.unit_mw * (own_loss - common.balance_headroom);
     single = compute_bounded_entry(id);
@@ -93,8 +117,12 @@ double SinglePlanner::compute_relief_bound_mw(ContingencyId id) const {
 
 // The unbounded entry comes first, so that the engineer sees what allowing it would arm.
 SingleEntry SinglePlanner::compute_bounded_entry(ContingencyId id) const {
+  // Units can take the place of the base shed.
+  const ShedPlan no_plan;
+  const bool has_units = unit_trips_ != nullptr && !unit_trips_->get_selection(id).empty();
   const auto compute_entry = [&](const SingleGoal& goal) {
-    return compute_single_entry(table_.get_outages(), table_.get_order(), id, base_plan_, goal);
+    return compute_single_entry(table_.get_outages(), table_.get_order(), id,
+                                has_units ? no_plan : base_plan_, goal);
   };
   SingleEntry unbounded = compute_entry(goals_[id]);
   if (unbounded.relief_mw <= limits_.relief_bound.get_min_mw()) {
@@ -112,8 +140,9 @@ SingleEntry SinglePlanner::compute_bounded_entry(ContingencyId id) const {
 
 void SinglePlanner::store_single(ContingencyId id, ContingencyRule rule, SingleEntry single) {
   const ShedOrder& order = table_.get_order();
-  const bool needs_reserves = rule.loss == 0 && rule.state != ContingencyState::out_of_service &&
-                              order.compute_load_mw(single.shed.members) > max_unreserved_mw_;
+  const bool needs_reserves =
+      rule.loss == 0 && rule.state != ContingencyState::out_of_service &&
+      (!rule.units.empty() || order.compute_load_mw(single.shed.members) > max_unreserved_mw_);
   single.lacks_reserves = needs_reserves && !goals_[id].allows_reserves;
   rule.credits = compute_credits(order, single,
                                  needs_reserves && !single.lacks_reserves ? UINT32_MAX : rule.loss);
@@ -123,16 +152,21 @@ void SinglePlanner::store_single(ContingencyId id, ContingencyRule rule, SingleE
 // A gain goes first, because security does not depend on it. What serves only combinations goes
 // before what secures a single. The balance itself exceeds a limit only by the last feeder that it
 // takes.
-void SinglePlanner::trim_singles() {
+bool SinglePlanner::reduce_singles() {
   const double overshoot_mw = table_.get_order().max_overshoot_mw;
   const auto trim_member = [&](const ContingencySet& set, double excess_mw) {
     const bool uses_list = compute_balance_level(table_.get_common(), {set.begin(), set.end()}) > 0;
-    return trim_loss(set, excess_mw, 0, true) || (uses_list && remove_reserves(set, excess_mw)) ||
+    return trim_loss(set, excess_mw, 0, true) || replace_units(set) ||
+           (uses_list && remove_reserves(set, excess_mw)) || revert_to_baseline(set, excess_mw) ||
            trim_relief(set, excess_mw) || align_with_balance_list(set) ||
            (uses_list && set.size() > 1 && trim_loss(set, excess_mw, overshoot_mw, false)) ||
            trim_loss(set, excess_mw, overshoot_mw, true);
   };
-  if (reduce_excessive_entries(table_, limits_, trim_member).empty()) {
+  return reduce_excessive_entries(table_, limits_, trim_member).empty();
+}
+
+void SinglePlanner::trim_singles() {
+  if (reduce_singles()) {
     extend_insecure_singles();
   }
 }
@@ -213,7 +247,8 @@ bool SinglePlanner::remove_reserves(const ContingencySet& contingencies, double 
     const SingleEntry& single = table_.get_singles()[id];
     RankSet outside = single.shed.members;
     outside.erase_all(counted);
-    return single.is_secure && sum_reserves(common.contingencies[id]) > 0
+    const ContingencyRule& rule = common.contingencies[id];
+    return single.is_secure && rule.units.empty() && sum_reserves(rule) > 0
                ? order.compute_load_mw(single.shed.members) - order.compute_load_mw(outside)
                : 0;
   };
@@ -234,7 +269,8 @@ bool SinglePlanner::align_with_balance_list(const ContingencySet& contingencies)
     const std::vector<double>& prefixes_mw = table_.get_order().cumulative_mw;
     const auto prefix_mw = std::ranges::lower_bound(prefixes_mw, goal.deficit_mw);
     const bool fits = prefix_mw != prefixes_mw.end() && *prefix_mw <= goal.max_shed_mw;
-    return fits && !goal.follows_balance_list ? goal.deficit_mw : 0;
+    const bool has_units = !table_.get_common().contingencies[id].units.empty();
+    return fits && !goal.follows_balance_list && !has_units ? goal.deficit_mw : 0;
   };
   const ContingencyId id = std::ranges::max(contingencies, {}, get_deficit_mw);
   if (get_deficit_mw(id) <= 0) {

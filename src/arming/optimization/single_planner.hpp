@@ -3,6 +3,7 @@
 #include "arming/ac/ac_corrections.hpp"
 #include "arming/optimization/draft_table.hpp"
 #include "arming/optimization/shed_limits.hpp"
+#include "arming/units/unit_candidates.hpp"
 
 namespace ras {
 
@@ -10,19 +11,64 @@ namespace ras {
 /// limits.
 class SinglePlanner {
  public:
-  /// credited_ranks is, by contingency, what the local default sheds in any case. corrections may
-  /// be null. The other arguments must outlive this; balance receives the losses that are trimmed.
-  SinglePlanner(DraftTable& table, BalanceConstraint& balance, const ShedLimits& limits,
-                std::vector<std::vector<Rank>> credited_ranks, const AcCorrections* corrections);
+  /// credited_ranks is, by contingency, what the local default sheds in any case. corrections and
+  /// unit_trips may be null. The other arguments must outlive this; balance receives the losses
+  /// that are trimmed, and unit_trips, which is that of the table's outages, the selected units.
+  SinglePlanner(const GridModel& model, DraftTable& table, BalanceConstraint& balance,
+                const ShedLimits& limits, std::vector<std::vector<Rank>> credited_ranks,
+                const AcCorrections* corrections, UnitTrips* unit_trips);
 
   /// Plans each contingency that is in service, as if it were armed, within its own limit.
   void plan_singles(std::size_t thread_count);
+  /// Follows plan_singles, and requires unit_trips. Each line trips the candidate that secures it
+  /// at the lowest cost, or no unit if that is cheaper. candidates must outlive this.
+  void arm_units(const UnitCandidates& candidates, std::size_t thread_count);
   /// Gives any room that is left to the singles that stay insecure.
   void trim_singles();
 
- private:
-  void plan_single(ContingencyId id);
+  struct UnitPlan {
+    SingleEntry entry;
+    /// In MW of customer load in the cheapest zone. Infinite unless the entry is secure, and within
+    /// every bound.
+    double cost = 0;
+  };
+
+  /// Whether the contingency is a line in service that has a parallel path.
+  bool can_trip_units(ContingencyId id) const;
+  /// Selects the units for the line, and plans its feeders. The table is unchanged.
+  UnitPlan plan_with_units(ContingencyId id, const UnitIndices& units);
+  /// What the line's entry starts with.
+  Shed make_initial_shed(ContingencyId id) const;
+  /// The deficit that a line's own entry may leave.
+  double get_single_headroom_mw() const;
   double compute_relief_bound_mw(ContingencyId id) const;
+
+ private:
+  /// A trim removes at least this share of an entry's relief or of a mean feeder, which bounds the
+  /// number of trims.
+  static constexpr double min_trim_share = 0.1;
+
+  /// A single in the table with no units, after its trims.
+  struct Baseline {
+    bool is_secure = false;
+    double relief_mw = 0;
+    double max_relief_mw = 0;
+  };
+
+  /// Returns whether every union is then within the limits.
+  bool reduce_singles();
+  void plan_single(ContingencyId id);
+  void apply_ac_corrections(ContingencyId id, const UnitSet& units);
+  void compare_candidates(ContingencyId id);
+  /// Gives one member the candidate that lowers its surplus at the lowest price, if one does.
+  bool replace_units(const ContingencySet& contingencies);
+  /// Takes one member towards its baseline. Returns false if all of them are there.
+  bool revert_to_baseline(const ContingencySet& contingencies, double excess_mw);
+  void select_units(ContingencyId id, const UnitIndices& units);
+  /// nullopt if no feeders keep the frequency within its limits with the selected units.
+  std::optional<SingleEntry> compute_unit_entry(ContingencyId id);
+  /// By how much the deficit exceeds max_silent_deficit_mw_ if one substation does not act.
+  double compute_silent_excess_mw(ContingencyId id, const SingleEntry& entry) const;
   SingleEntry compute_bounded_entry(ContingencyId id) const;
   /// Computes the rule's credits.
   void store_single(ContingencyId id, ContingencyRule rule, SingleEntry single);
@@ -34,13 +80,23 @@ class SinglePlanner {
   bool trim_relief(const ContingencySet& contingencies, double excess_mw);
   bool align_with_balance_list(const ContingencySet& contingencies);
 
+  const GridModel& model_;
   DraftTable& table_;
   BalanceConstraint& balance_;
   const ShedLimits& limits_;
+  const AcCorrections* corrections_;
+  UnitTrips* unit_trips_;
   ShedPlan base_plan_;
   /// By contingency.
   std::vector<SingleGoal> goals_;
   double max_unreserved_mw_;
+  /// The rest is set only with unit_trips_. By contingency, from arm_units on.
+  std::vector<Baseline> baselines_;
+  std::vector<std::span<const UnitSet>> candidates_;
+  /// By rank: the cost of 1 MW.
+  std::vector<double> rank_costs_;
+  /// The largest deficit that stays above the first under-frequency stage.
+  double max_silent_deficit_mw_ = 0;
 };
 
 }  // namespace ras

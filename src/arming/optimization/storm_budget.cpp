@@ -152,8 +152,13 @@ void add_storm_budget(const DraftTable& table, ShedLimits limits, double safe_su
     own.erase_all(shared);
     const SingleBound bound = bound_single(order, own, rule.loss);
     rule.depth = bound.depth;
+    // The rule subtracts the supply of the units itself, because lines share them.
+    double unit_response_mw = -limits.compute_unit_allowance_mw({id});
+    for (const std::uint32_t index : rule.units) {
+      unit_response_mw += order.unit_mw * common.units[index].supply;
+    }
     rule.relief = order.round_up_to_units(bound.relief_mw + order.unit_mw * rule.supply -
-                                          limits.allowances_mw[id]);
+                                          limits.allowances_mw[id] + unit_response_mw);
     rule.response_permille =
         static_cast<std::uint32_t>(std::ceil(1000 * limits.response_shares[id]));
     std::erase_if(relief_ranks.emplace_back(own.list_ranks()),

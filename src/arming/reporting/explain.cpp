@@ -71,7 +71,7 @@ ExplainedZone explain_zone(const GridModel& model, const ComputedTable& computed
 /// The table's own advice for a single or a named group allows for its margins, so it comes first.
 void add_advice(const GridModel& model, const TableDetails& details,
                 std::span<const ContingencyId> contingencies, std::span<const FeederId> entry,
-                EntryExplanation& explanation) {
+                const UnitSet& units, EntryExplanation& explanation) {
   const ContingencyDetails* listed =
       contingencies.size() == 1 ? &details.contingencies.at(contingencies.front()) : nullptr;
   for (const GroupDetails& group : details.groups) {
@@ -83,7 +83,7 @@ void add_advice(const GridModel& model, const TableDetails& details,
     explanation.generator_changes = listed->generator_changes;
     return;
   }
-  const EntryPhysics physics(model, details, contingencies);
+  const EntryPhysics physics(model, details, contingencies, units);
   const FlowSolution solution = physics.solve_after_shed(entry);
   const std::vector<double> limits_mw = list_branch_limits_mw(
       model, details.base_overloads,
@@ -97,8 +97,8 @@ void add_advice(const GridModel& model, const TableDetails& details,
 
 EntrySecurity assess_entry(const GridModel& model, const TableDetails& details,
                            std::span<const ContingencyId> contingencies,
-                           std::span<const FeederId> feeders) {
-  const EntryPhysics physics(model, details, contingencies);
+                           std::span<const FeederId> feeders, const UnitSet& units) {
+  const EntryPhysics physics(model, details, contingencies, units);
   const double load_mw = physics.sum_main_island_mw(feeders);
   const double deficit_mw = physics.get_deficit_mw() - load_mw;
   const double tolerance_mw = balance_tolerance * (load_mw + details.balance_headroom_mw);
@@ -116,6 +116,7 @@ EntrySecurity assess_entry(const GridModel& model, const TableDetails& details,
 EntryExplanation explain_entry(const GridModel& model, const ComputedTable& computed,
                                std::span<const ContingencyId> contingencies) {
   const std::vector<FeederId> entry = get_entry(computed.table, contingencies);
+  const UnitSet units = get_unit_entry(computed.table.common, contingencies);
   EntryExplanation explanation{.load_mw = get_total_mw(computed.details, entry),
                                .assurance = get_assurance(computed.details, contingencies)};
   for (const ZoneSection& zone : computed.table.zones) {
@@ -124,7 +125,7 @@ EntryExplanation explain_entry(const GridModel& model, const ComputedTable& comp
       explanation.zones.push_back(std::move(explained));
     }
   }
-  const EntrySecurity security = assess_entry(model, computed.details, contingencies, entry);
+  const EntrySecurity security = assess_entry(model, computed.details, contingencies, entry, units);
   // The table does not check every set with an export.
   if (security.exceeds_frequency_limit && std::ranges::any_of(contingencies, [&](ContingencyId id) {
         return is_exporting(model, computed.details, id);
@@ -140,10 +141,10 @@ EntryExplanation explain_entry(const GridModel& model, const ComputedTable& comp
       get_vouching_model(computed.details, contingencies, explanation.assurance);
   if (model.ac) {
     const AcStudy study(model, make_operating_point(model, computed.details));
-    explanation.ac = study.solve_case(contingencies, entry).result;
+    explanation.ac = study.solve_case(contingencies, entry, units).result;
   }
   explanation.is_secure = security.is_secure() && !explanation.ac.has_failed();
-  add_advice(model, computed.details, contingencies, entry, explanation);
+  add_advice(model, computed.details, contingencies, entry, units, explanation);
   return explanation;
 }
 

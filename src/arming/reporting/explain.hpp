@@ -35,10 +35,11 @@ struct EntrySecurity {
   bool is_secure() const { return !splits_grid && is_main_island_secure(); }
 };
 
-/// A power flow of a set of any size, with the feeders shed, on the state that details is for.
+/// A power flow of a set of any size, with the feeders shed and the units tripped, on the state
+/// that details is for.
 EntrySecurity assess_entry(const GridModel& model, const TableDetails& details,
                            std::span<const ContingencyId> contingencies,
-                           std::span<const FeederId> feeders);
+                           std::span<const FeederId> feeders, const UnitSet& units = {});
 
 struct EntryExplanation {
   double load_mw = 0;

@@ -205,7 +205,10 @@ void report_shortfalls(const GridModel& model, const ComputeOptions& options,
     const std::vector<ContingencyId>& ids = shortfalls[index].contingencies;
     ContingencyDetails& entry = *shortfalls[index].entry;
     if (options.includes_combinations && !entry.overloads.empty()) {
-      const EntryPhysics physics(model, details, ids);
+      const CommonSection& common = computed.table.common;
+      const EntryPhysics physics(
+          model, details, ids,
+          ids.size() == 1 ? get_test_units(common, ids[0]) : get_unit_entry(common, ids));
       const FlowSolution solution =
           physics.solve_after_shed(ids.size() == 1 ? get_test_entry(computed.table, ids[0])
                                                    : get_entry(computed.table, ids));

@@ -82,6 +82,8 @@ struct ContingencyDetails {
   float blocked_relief_mw = 0;
   /// What a radial line brings to the main island; negative if it feeds a load or an export.
   float radial_supply_mw = 0;
+  /// The output of the units that the entry trips. armed_mw is customer load only.
+  float unit_mw = 0;
 
   Insecurity get_insecurity() const {
     return shortfall_mw > 0 && insecurity != Insecurity::split ? Insecurity::shortfall : insecurity;
@@ -92,8 +94,9 @@ struct ContingencyDetails {
   bool is_secure() const { return get_insecurity() == Insecurity::none; }
 
   bool operator==(const ContingencyDetails&) const = default;
+  static constexpr std::size_t min_field_count = 10;
   RAS_FIELDS(flow_mw, required_mw, armed_mw, shortfall_mw, feeder_count, overloads,
-             generator_changes, insecurity, blocked_relief_mw, radial_supply_mw)
+             generator_changes, insecurity, blocked_relief_mw, radial_supply_mw, unit_mw)
 };
 
 /// A named group is verified if its entry is secure, and alarmed otherwise.

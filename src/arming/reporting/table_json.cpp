@@ -26,6 +26,7 @@ void to_json(Json& json, const ContingencyDetails& entry) {
   json = {{"flow_mw", entry.flow_mw},
           {"required_mw", entry.required_mw},
           {"armed_mw", entry.armed_mw},
+          {"unit_mw", entry.unit_mw},
           {"shortfall_mw", entry.shortfall_mw},
           {"insecurity", entry.get_insecurity_name()},
           {"blocked_relief_mw", entry.blocked_relief_mw},
@@ -33,6 +34,25 @@ void to_json(Json& json, const ContingencyDetails& entry) {
           {"feeder_count", entry.feeder_count},
           {"overloads", entry.overloads},
           {"generator_changes", entry.generator_changes}};
+}
+
+void to_json(Json& json, const ArmedUnit& unit) {
+  json = {{"generator", unit.unit},
+          {"substation", unit.substation},
+          {"output_kw", unit.output_kw},
+          {"supply", unit.supply},
+          {"loss", unit.loss}};
+  if (unit.contingency) {
+    json["contingency"] = *unit.contingency;
+  }
+}
+
+void from_json(const Json& json, ArmedUnit& unit) {
+  unit = {json.at("generator"), json.at("substation"), json.at("output_kw"), json.at("supply"),
+          json.at("loss")};
+  if (json.contains("contingency")) {
+    unit.contingency = json.at("contingency").get<ContingencyId>();
+  }
 }
 
 void to_json(Json& json, const GroupDetails& group) {
@@ -96,6 +116,9 @@ Json convert_common(const CommonSection& common) {
     if (rule.radial_line) {
       contingencies.back()["radial_line"] = *rule.radial_line;
     }
+    if (!rule.units.empty()) {
+      contingencies.back()["units"] = rule.units;
+    }
   }
   Json document = {{"feeder_count", common.feeder_count},
                    {"balance_headroom", common.balance_headroom},
@@ -103,6 +126,10 @@ Json convert_common(const CommonSection& common) {
                    {"contingencies", std::move(contingencies)}};
   if (common.storm != StormBudget{}) {
     document["storm"] = common.storm;
+  }
+  if (!common.units.empty()) {
+    document["units"] = common.units;
+    document["max_generation_trip_kw"] = common.max_generation_trip_kw;
   }
   if (common.uses_running_maximum) {
     document["uses_running_maximum"] = true;
@@ -205,7 +232,10 @@ CommonSection parse_common(const Json& common, std::uint32_t zone_count) {
     if (rule.contains("radial_line")) {
       section.contingencies.back().radial_line = rule.at("radial_line").get<ContingencyId>();
     }
+    section.contingencies.back().units = rule.value("units", std::vector<std::uint32_t>{});
   }
+  section.units = common.value("units", std::vector<ArmedUnit>{});
+  section.max_generation_trip_kw = common.value("max_generation_trip_kw", 0U);
   section.storm = common.value("storm", StormBudget{});
   section.uses_running_maximum = common.value("uses_running_maximum", false);
   section.unit_w = common.value("unit_w", 0U);

@@ -47,6 +47,10 @@ ContingencyDetails describe_contingency(const GridModel& model, const FlowSoluti
   ContingencyDetails details{float(std::abs(flow_mw)),
                              float(single.initial_mw + single.plan.optimum_mw), float(armed_mw), 0,
                              static_cast<std::uint32_t>(ranks.size())};
+  const OutageModel& outages = draft.get_outages();
+  if (const UnitTrips* const trips = outages.get_unit_trips()) {
+    details.unit_mw = float(trips->sum_output_mw(trips->get_selection(id)));
+  }
   details.radial_supply_mw = radial_lines.is_radial(id) ? float(supply_mw) : 0;
   if (is_secure) {
     if (balance.separates_load(id)) {
@@ -55,11 +59,11 @@ ContingencyDetails describe_contingency(const GridModel& model, const FlowSoluti
     }
     return details;
   }
-  if (const Outage outage(draft.get_outages(), {id}, false); outage.splits_grid()) {
+  if (const Outage outage(outages, {id}, false); outage.splits_grid()) {
     details.shortfall_mw = details.flow_mw;
     details.insecurity = Insecurity::split;
   } else {
-    double deficit_mw = supply_mw - armed_mw;
+    double deficit_mw = supply_mw + details.unit_mw - armed_mw;
     for (const Rank rank : ranks) {
       const RankedFeeder& feeder = draft.get_order().feeders[rank];
       deficit_mw += radial_lines.is_bus_behind(feeder.bus, id) ? feeder.load_mw : 0;
@@ -114,8 +118,8 @@ void report_table(const GridModel& model, const Settings& settings, const FlowSo
     const ContingencyDetails& contingency = details.contingencies.emplace_back(
         describe_contingency(model, solution, balance, draft, id, is_secure));
     const bool is_armed = settings.modes[id] == ContingencyMode::armed;
-    if ((!is_armed && contingency.feeder_count > 0) || needs_silent_feeder(draft, id) ||
-        balance.separates_load(id)) {
+    if ((!is_armed && (contingency.feeder_count > 0 || contingency.unit_mw > 0)) ||
+        needs_silent_feeder(draft, id) || balance.separates_load(id)) {
       alarmed_cases.push_back({id});
     }
   }

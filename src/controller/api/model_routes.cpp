@@ -14,6 +14,7 @@
 #include "grid/element_names.hpp"
 #include "grid/grid_file.hpp"
 #include "grid/retirement.hpp"
+#include "grid/trippable_units.hpp"
 
 namespace ras::api {
 namespace {
@@ -92,6 +93,7 @@ GridModel apply_renames(GridModel grid, const Json& renames) {
 GridModel merge_requested_grid(const GridModel& current, const Request& request) {
   const GridModel renamed = apply_renames(current, request.body.value("renames", Json::array()));
   GridModel proposed = convert_json_to_grid(request.get_member("grid"), "grid");
+  reject_trippable_units(proposed, "grid");
   identify_moved_feeders(renamed, proposed);
   return merge_model(renamed, proposed);
 }

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "base/unit_id.hpp"
 
 namespace ras {
 
@@ -64,6 +65,21 @@ struct BalanceCredit {
   bool operator==(const BalanceCredit&) const = default;
 };
 
+/// A unit that the entry of some line trips.
+struct ArmedUnit {
+  UnitId unit{};
+  SubstationId substation = 0;
+  /// What it counts towards CommonSection::max_generation_trip_kw.
+  std::uint32_t output_kw = 0;
+  /// In balance units: its output, and that plus the headroom that its inertia and governor gave.
+  std::uint32_t supply = 0;
+  std::uint32_t loss = 0;
+  /// The contingency that monitors it.
+  std::optional<ContingencyId> contingency;
+
+  bool operator==(const ArmedUnit&) const = default;
+};
+
 struct ContingencyRule {
   ContingencyState state = ContingencyState::armed;
   /// Supply that the contingency removes, times its gain, in balance units.
@@ -89,6 +105,9 @@ struct ContingencyRule {
   /// too, up to max_excess balance units.
   std::uint32_t max_power_kw = 0;
   std::uint32_t max_excess = 0;
+  /// The units that it trips: indices into CommonSection::units, in ascending order. Only a line
+  /// with a loss of 0 has any. Its first credits, up to the loss of these units, are no reserves.
+  std::vector<std::uint32_t> units;
 
   bool operator==(const ContingencyRule&) const = default;
 };
@@ -136,6 +155,10 @@ struct CommonSection {
   bool uses_running_maximum = false;
   /// One balance unit, in W. 0 in the tables of format level 0.
   std::uint32_t unit_w = 0;
+  /// In ascending order of unit. Empty unless uses_running_maximum.
+  std::vector<ArmedUnit> units;
+  /// Bounds the output of all the units that an episode trips. 0 if units is empty.
+  std::uint32_t max_generation_trip_kw = 0;
 
   bool operator==(const CommonSection&) const = default;
 };

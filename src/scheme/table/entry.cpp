@@ -2,8 +2,10 @@
 
 #include <bitset>
 #include <climits>
+#include <utility>
 
 #include "scheme/table/radial_chain.hpp"
+#include "scheme/table/unit_rule.hpp"
 
 namespace ras {
 namespace {
@@ -21,18 +23,22 @@ constexpr std::size_t max_alternative_count = 4;
 class ActiveSet {
  public:
   ActiveSet(const CommonSection& common, std::span<const ContingencyId> contingencies, bool is_test,
-            std::size_t relieved_count = SIZE_MAX, std::uint64_t other_supply = 0)
+            std::size_t relieved_count = SIZE_MAX, std::uint64_t other_supply = 0,
+            bool is_ordered = true)
       : common_(common),
+        is_ordered_(is_ordered),
         relieved_(contingencies.first(std::min(relieved_count, contingencies.size()))),
         is_test_(is_test),
         other_supply_(static_cast<std::int64_t>(other_supply)) {
     for (const ContingencyId member : relieved_) {
       member_filter_.set(member % member_filter_.size());
     }
+    has_units_ = !common.units.empty() && std::ranges::any_of(relieved_, [&](ContingencyId id) {
+      return is_active(id) && !common.contingencies[id].units.empty();
+    });
     find_alternative_lines();
     if (relieved_.size() < contingencies.size()) {
-      other_supply_ += ActiveSet(common, relieved_, false)
-                           .count_later_supply(contingencies.subspan(relieved_.size()));
+      other_supply_ += count_later_supply(contingencies);
     }
   }
 
@@ -50,25 +56,26 @@ class ActiveSet {
   /// is that of whichever of the two reaches further.
   Balance compute_balance() const {
     Balance highest;
+    const unsigned subset_count = count_subsets();
     for (unsigned omitted = 0; omitted < 1U << alternative_count_; ++omitted) {
-      const Balance balance = compute_balance(omitted);
-      highest = {std::max(highest.level, balance.level), std::max(highest.depth, balance.depth)};
+      for (unsigned skipped = 0; skipped < subset_count; ++skipped) {
+        const Balance balance = compute_balance(omitted, skipped);
+        highest = {std::max(highest.level, balance.level), std::max(highest.depth, balance.depth)};
+      }
     }
     return highest;
   }
 
   /// omitted has a bit for each of alternative_lines_ that gives way to the members behind it.
-  Balance compute_balance(unsigned omitted) const {
+  /// skipped has one for each of the first active members that does not count.
+  Balance compute_balance(unsigned omitted, unsigned skipped) const {
     const auto& sizes = common_.segment_sizes;
     std::array<std::uint32_t, CommonSection::max_segment_count> credits;
     std::array<std::uint32_t, CommonSection::max_segment_count> reserves;
     std::fill_n(credits.begin(), sizes.size(), 0);
     std::fill_n(reserves.begin(), sizes.size(), 0);
     std::int64_t remaining = other_supply_ - common_.balance_headroom;
-    for (const ContingencyId member : relieved_) {
-      if (!is_active(member) || is_omitted(member, omitted) || is_separated(member, omitted)) {
-        continue;
-      }
+    visit_counted_members(omitted, skipped, [&](ContingencyId member) {
       const ContingencyRule& rule = common_.contingencies[member];
       remaining += rule.loss;
       for (const auto [segment, amount] : rule.credits) {
@@ -81,6 +88,9 @@ class ActiveSet {
           reserves[segment] = amount;
         }
       }
+    });
+    if (has_units_) {
+      remaining += compute_unit_correction(omitted, skipped);
     }
     std::uint64_t level = 0;
     std::uint64_t passed_reserves = 0;
@@ -109,8 +119,15 @@ class ActiveSet {
             sum_storm_terms(2, *member) + sum_storm_terms(3, *member) - find_max_overlap(*member);
       }
     }
+    if (has_units_) {
+      surplus -= select_units().compute_assured_supply();
+    }
     return surplus + static_cast<std::int64_t>(depth) - other_supply_;
   }
+
+  bool exceeds_generation_cap() const { return has_units_ && select_units().exceeds_cap(); }
+
+  UnitSet collect_units() const { return select_units().list_units(); }
 
   void select_feeders(const ZoneSection& zone, std::uint64_t balance_level,
                       std::vector<FeederId>& out) const {
@@ -151,6 +168,44 @@ class ActiveSet {
   }
 
  private:
+  UnitSelection select_units() const {
+    return {common_, [&](const auto& visit) {
+              for (const ContingencyId member : relieved_) {
+                if (is_active(member)) {
+                  visit(member);
+                }
+              }
+            }};
+  }
+
+  /// A line that shares a unit adds credits and no loss, so it can lower the balance. The level of
+  /// up to three events is therefore the highest of their subsets, whatever their order.
+  unsigned count_subsets() const {
+    if (!has_units_ || !select_units().has_shared_unit()) {
+      return 1;
+    }
+    const std::size_t count =
+        std::ranges::count_if(relieved_, [&](auto id) { return is_active(id); });
+    return count <= ContingencySet::max_size ? (1U << count) - 1 : 1;
+  }
+
+  template <typename Visitor>
+  void visit_counted_members(unsigned omitted, unsigned skipped, const Visitor& visit) const {
+    for (const ContingencyId member : relieved_) {
+      if (is_active(member) && (std::exchange(skipped, skipped >> 1) & 1) == 0 &&
+          !is_omitted(member, omitted) && !is_separated(member, omitted)) {
+        visit(member);
+      }
+    }
+  }
+
+  std::int64_t compute_unit_correction(unsigned omitted, unsigned skipped) const {
+    const auto visit_events = [&](const auto& visit) {
+      visit_counted_members(omitted, skipped, visit);
+    };
+    return UnitBalance(common_, visit_events).compute_correction();
+  }
+
   void find_alternative_lines() {
     if (std::ranges::none_of(relieved_, [&](ContingencyId id) { return is_separated(id); })) {
       return;
@@ -197,7 +252,8 @@ class ActiveSet {
   /// What the events after this set add to the balance. Its surplus raises the frequency further
   /// once their governors have gone, so each absorbs its share of that surplus. This takes a low
   /// estimate of it, because absorbing one that does not exist would leave a deficit.
-  std::int64_t count_later_supply(std::span<const ContingencyId> later) const {
+  std::int64_t count_later_supply(std::span<const ContingencyId> events) const {
+    const auto later = events.subspan(relieved_.size());
     std::int64_t relief = 0;
     for (auto member = relieved_.begin(); member != relieved_.end(); ++member) {
       if (!is_active(*member)) {
@@ -209,6 +265,9 @@ class ActiveSet {
         relief += rule.relief - find_max_overlap(*member);
       }
     }
+    if (has_units_) {
+      relief -= select_units().compute_added_loss();
+    }
     const auto surplus = std::max<std::int64_t>(0, relief - common_.balance_headroom);
     const auto has_radial_line = [&](ContingencyId id) {
       return is_active(id) && common_.contingencies[id].radial_line;
@@ -218,7 +277,11 @@ class ActiveSet {
                                   std::ranges::any_of(later, has_radial_line);
     std::int64_t supply = 0;
     for (std::size_t index = 0; index < later.size(); ++index) {
-      if (const ContingencyId id = later[index]; is_active(id)) {
+      const ContingencyId id = later[index];
+      if (get_contingency_state(common_, id) == ContingencyState::armed &&
+          !(has_units_ && is_ordered_ &&
+            is_commanded_loss(common_, events.first(relieved_.size() + index + 1), relieved_.size(),
+                              id))) {
         const ContingencyRule& rule = common_.contingencies[id];
         const std::int64_t shared = may_share_supply ? sum_shared_supply(id, relieved_) +
                                                            sum_shared_supply(id, later.first(index))
@@ -258,10 +321,18 @@ class ActiveSet {
 
   bool is_active(ContingencyId contingency) const {
     const ContingencyState state = get_contingency_state(common_, contingency);
+    if (has_units_ && is_ordered_ && state == ContingencyState::armed &&
+        is_commanded_loss(common_, relieved_, relieved_.size(), contingency)) {
+      return false;
+    }
     return is_test_ ? state != ContingencyState::out_of_service : state == ContingencyState::armed;
   }
 
   const CommonSection& common_;
+  /// False if the contingencies are a set, in which no event follows another.
+  bool is_ordered_;
+  /// Whether a relieved member trips a unit.
+  bool has_units_ = false;
   std::span<const ContingencyId> relieved_;
   bool is_test_;
   std::int64_t other_supply_;
@@ -276,7 +347,8 @@ class ActiveSet {
 bool is_assured(const CommonSection& common, std::span<const ContingencyId> events) {
   std::size_t armed_count = 0;
   for (const ContingencyId id : events) {
-    if (get_contingency_state(common, id) == ContingencyState::armed) {
+    if (get_contingency_state(common, id) == ContingencyState::armed &&
+        (common.units.empty() || !is_commanded_loss(common, events, events.size(), id))) {
       const ContingencyRule& rule = common.contingencies[id];
       if (++armed_count > common.storm.assured_count ||
           (rule.loss != rule.supply && std::ranges::count(events, id) > 1)) {
@@ -305,6 +377,9 @@ std::int64_t bound_surplus(const CommonSection& common, std::span<const Continge
 
 bool fits_budget(const CommonSection& common, std::span<const ContingencyId> prefix,
                  const EntryExtent& extent = {}, const PrefixBalance& balance = {}) {
+  if (!common.units.empty() && ActiveSet(common, prefix, false).exceeds_generation_cap()) {
+    return false;
+  }
   return (is_regular(balance) ? is_assured(common, prefix) : common.storm == StormBudget{}) ||
          bound_surplus(common, prefix, extent, balance) <= common.storm.budget;
 }
@@ -373,7 +448,7 @@ std::size_t count_relieved_events(const CommonSection& common,
 std::uint64_t compute_balance_level(const CommonSection& common,
                                     std::span<const ContingencyId> contingencies,
                                     std::size_t relieved_count) {
-  return ActiveSet(common, contingencies, false, relieved_count).compute_balance().level;
+  return ActiveSet(common, contingencies, false, relieved_count, 0, false).compute_balance().level;
 }
 
 std::uint64_t compute_constraint_level(const CommonSection& common, const Constraint& constraint,
@@ -408,6 +483,20 @@ std::vector<FeederId> get_entry(const ArmingTable& table,
 
 std::vector<FeederId> get_test_entry(const ArmingTable& table, ContingencyId contingency) {
   return ActiveSet(table.common, {&contingency, 1}, true).collect_entry(table.zones);
+}
+
+UnitSet get_unit_entry(const CommonSection& common, std::span<const ContingencyId> contingencies) {
+  const auto relieved = contingencies.first(count_relieved_events(common, contingencies));
+  return ActiveSet(common, relieved, false).collect_units();
+}
+
+UnitSet get_test_units(const CommonSection& common, ContingencyId contingency) {
+  return ActiveSet(common, {&contingency, 1}, true).collect_units();
+}
+
+bool has_withheld_units(const CommonSection& common, std::span<const ContingencyId> contingencies) {
+  return ActiveSet(common, contingencies, false).collect_units() !=
+         get_unit_entry(common, contingencies);
 }
 
 std::vector<FeederId> list_withheld_feeders(const ArmingTable& table,

@@ -4,7 +4,7 @@
 // that of each of its prefixes. Within the storm budget the order is irrelevant. A contingency is
 // listed once for each of its trips: a unit that returns and trips again needs the balance again,
 // from feeders that are still closed. Contingencies that are not armed, or that the table does not
-// know, are ignored.
+// know, are ignored. unit_rule.hpp has the first phase, which selects the units.
 
 #include "scheme/table/arming_table.hpp"
 
@@ -82,6 +82,13 @@ void select_test_feeders(const CommonSection& common, const ZoneSection& zone,
 std::vector<FeederId> get_entry(const ArmingTable& table,
                                 std::span<const ContingencyId> contingencies);
 std::vector<FeederId> get_test_entry(const ArmingTable& table, ContingencyId contingency);
+
+/// The units that the entry trips. Its feeders make up for them, so both come from one list of
+/// contingencies.
+UnitSet get_unit_entry(const CommonSection& common, std::span<const ContingencyId> contingencies);
+UnitSet get_test_units(const CommonSection& common, ContingencyId contingency);
+/// Whether the storm budget or the cap on generation keeps a unit out of the entry.
+bool has_withheld_units(const CommonSection& common, std::span<const ContingencyId> contingencies);
 
 /// The feeders that the storm budget keeps out of the entry, in ascending order.
 std::vector<FeederId> list_withheld_feeders(const ArmingTable& table,

@@ -1,6 +1,7 @@
 #include "scheme/table/table_codec.hpp"
 
 #include "scheme/table/column_codec.hpp"
+#include "scheme/table/unit_codec.hpp"
 
 namespace ras {
 namespace {
@@ -10,6 +11,8 @@ constexpr std::uint32_t storm_format_version = 2;
 constexpr std::uint32_t radial_format_version = 3;
 /// The version alone states CommonSection::uses_running_maximum.
 constexpr std::uint32_t running_maximum_format_version = 4;
+/// Format 4, followed by the columns of unit_codec.hpp.
+constexpr std::uint32_t unit_format_version = 5;
 
 enum CommonColumn : std::uint8_t {
   common_scalars,
@@ -226,11 +229,16 @@ Bytes encode_common_section(const CommonSection& common) {
     return encode_columns(columns, radial_format_version);
   }
   append_signed_balance(columns, common);
+  if (!common.units.empty()) {
+    append_unit_columns(common, columns);
+    return encode_columns(columns, unit_format_version);
+  }
   return encode_columns(columns, running_maximum_format_version);
 }
 
 std::optional<CommonSection> decode_common_section(ByteView bytes) {
-  ColumnReader reader(bytes, {gain_losses, radial_lines, max_powers, common_column_count});
+  ColumnReader reader(bytes, {gain_losses, radial_lines, max_powers, common_column_count,
+                              common_column_count + unit_column_count});
   CommonSection common;
   common.uses_running_maximum = reader.get_format_version() >= running_maximum_format_version;
   common.feeder_count = reader.read(common_scalars);
@@ -258,6 +266,9 @@ std::optional<CommonSection> decode_common_section(ByteView bytes) {
   }
   if (common.uses_running_maximum) {
     read_signed_balance(reader, common);
+  }
+  if (reader.get_format_version() >= unit_format_version) {
+    read_unit_columns(reader, common_column_count, common);
   }
   return reader.is_complete() ? std::optional(std::move(common)) : std::nullopt;
 }

@@ -1,0 +1,109 @@
+#include "arming/analysis/unit_trips.hpp"
+
+#include <map>
+
+#include "arming/analysis/pair_set.hpp"
+#include "arming/sort_unique.hpp"
+
+namespace ras {
+
+UnitIndices UnitTrips::list_tripped(const ContingencySet& contingencies) const {
+  UnitIndices indices;
+  for (const ContingencyId id : contingencies) {
+    append(indices, selections_[id]);
+  }
+  sort_unique(indices);
+  return indices;
+}
+
+UnitIndices UnitTrips::list_added(const ContingencySet& contingencies) const {
+  UnitIndices indices = list_tripped(contingencies);
+  std::erase_if(indices, [&](std::uint32_t index) {
+    return std::ranges::any_of(contingencies,
+                               [&](ContingencyId id) { return units_[index].contingency == id; });
+  });
+  return indices;
+}
+
+std::optional<UnitIndices> UnitTrips::find_indices(const UnitSet& units) const {
+  UnitIndices indices;
+  for (const UnitId id : units) {
+    const auto found = std::ranges::lower_bound(units_, id, {}, &AvailableUnit::id);
+    if (found == units_.end() || found->id != id) {
+      return std::nullopt;
+    }
+    indices.push_back(static_cast<std::uint32_t>(found - units_.begin()));
+  }
+  return indices;
+}
+
+UnitSet UnitTrips::list_ids(const UnitIndices& indices) const {
+  UnitSet ids;
+  for (const std::uint32_t index : indices) {
+    ids.push_back(units_[index].id);
+  }
+  return ids;
+}
+
+double UnitTrips::sum_values(const UnitIndices& indices, double AvailableUnit::*member) const {
+  double total = 0;
+  for (const std::uint32_t index : indices) {
+    total += units_[index].*member;
+  }
+  return total;
+}
+
+double UnitTrips::compute_max_substation_mw(const UnitIndices& indices) const {
+  std::map<SubstationId, double> outputs_mw;
+  double max_mw = 0;
+  for (const std::uint32_t index : indices) {
+    max_mw = std::max(max_mw, outputs_mw[units_[index].substation] += units_[index].output_mw);
+  }
+  return max_mw;
+}
+
+std::uint64_t UnitTrips::sum_max_output_kw(const UnitIndices& indices) const {
+  std::uint64_t total_kw = 0;
+  for (const std::uint32_t index : indices) {
+    total_kw += units_[index].max_output_kw;
+  }
+  return total_kw;
+}
+
+bool UnitTrips::exceeds_cap(const UnitIndices& indices) const {
+  return sum_max_output_kw(indices) > limits_.cap_kw;
+}
+
+std::vector<ContingencySet> UnitTrips::list_sets_above_cap(
+    std::vector<ContingencyId> contingencies) const {
+  std::vector<std::uint64_t> outputs_kw(selections_.size());
+  for (const ContingencyId id : contingencies) {
+    outputs_kw[id] = sum_max_output_kw(selections_[id]);
+  }
+  std::erase_if(contingencies, [&](ContingencyId id) { return outputs_kw[id] == 0; });
+  std::ranges::stable_sort(contingencies, std::greater{}, [&](auto id) { return outputs_kw[id]; });
+  const auto is_above_cap = [&](const ContingencySet& set) {
+    return exceeds_cap(list_tripped(set));
+  };
+  std::vector<ContingencySet> sets;
+  for (auto first = contingencies.begin(); first != contingencies.end(); ++first) {
+    for (auto second = first + 1; second != contingencies.end(); ++second) {
+      if (is_above_cap({*first, *second})) {
+        sets.push_back({*first, *second});
+        continue;
+      }
+      for (auto third = second + 1;
+           third != contingencies.end() &&
+           outputs_kw[*first] + outputs_kw[*second] + outputs_kw[*third] > limits_.cap_kw;
+           ++third) {
+        if (const ContingencySet triple = {*first, *second, *third};
+            is_above_cap(triple) && std::ranges::none_of(list_pairs(triple), is_above_cap)) {
+          sets.push_back(triple);
+        }
+      }
+    }
+  }
+  return sets;
+}
+
+}  // namespace ras

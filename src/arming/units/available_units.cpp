@@ -1,0 +1,153 @@
+#include "arming/units/available_units.hpp"
+
+#include <cmath>
+#include <numeric>
+
+#include "arming/analysis/surplus_limit.hpp"
+#include "grid/trippable_units.hpp"
+#include "scheme/table/unit_rule.hpp"
+
+namespace ras {
+namespace {
+
+/// Below this output a unit is not worth a trip.
+constexpr double min_unit_output_mw = 0.1;
+/// The longest delay of an under-frequency stage, and what the second stage is kept clear by.
+constexpr Duration max_stage_delay = 400ms;
+constexpr double second_stage_margin_hz = 0.03;
+
+/// Whether the first under-frequency stage stops the fall after trip_mw is lost with no shed.
+bool keeps_second_stage(const FrequencyModel& frequency, FrequencyResponse response,
+                        double generation_mw, double stage_mw, double trip_mw) {
+  constexpr Duration step = 50ms;
+  constexpr Duration max_fall_time = 30s;
+  const double remaining_share = 1 - trip_mw / generation_mw;
+  response.inertia_mw_s_per_hz *= remaining_share;
+  response.governor_scale = remaining_share;
+  const std::vector<double>& stages_hz = frequency.underfrequency_stages_hz;
+  FrequencyState state;
+  for (Duration time{}; state.drop_hz < frequency.nominal_hz - stages_hz[0]; time += step) {
+    if (time > max_fall_time) {
+      return true;
+    }
+    state = advance_frequency(response, state, trip_mw, step);
+  }
+  state = advance_frequency(response, state, trip_mw, max_stage_delay + timing::breaker_time);
+  return predict_extremes(response, state, trip_mw - stage_mw).max_drop_hz <
+         frequency.nominal_hz - stages_hz[1] - second_stage_margin_hz;
+}
+
+double compute_max_single_mw(const GridModel& model, const FlowSolution& solution,
+                             const OperatingPoint& island) {
+  constexpr int step_count = 12;
+  const double load_mw = std::reduce(island.feeder_mw.begin(), island.feeder_mw.end());
+  if (model.frequency.underfrequency_stages_hz.size() < 2 || load_mw <= 0) {
+    return std::max(0.0, load_mw);
+  }
+  double stage_mw = 0;
+  for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
+    stage_mw += model.feeders[feeder].underfrequency_stage == 0U ? island.feeder_mw[feeder] : 0;
+  }
+  const FrequencyResponse response =
+      compute_frequency_response(model, island.topology, load_mw, solution.generator_output_mw);
+  double safe_mw = 0;
+  for (int step = 1; step <= step_count; ++step) {
+    const double trip_mw = safe_mw + std::ldexp(load_mw, -step);
+    if (keeps_second_stage(model.frequency, response, load_mw, stage_mw, trip_mw)) {
+      safe_mw = trip_mw;
+    }
+  }
+  return safe_mw;
+}
+
+bool is_unit_available(const GridModel& model, const GridSnapshot& snapshot,
+                       const Settings& settings, const PowerFlow& power_flow,
+                       const RadialLines& radial_lines, UnitId id) {
+  const PointState& state = snapshot.generators[get_generator_index(id)];
+  const BusIndex bus = model.generators[get_generator_index(id)].bus;
+  return state.is_closed && state.is_trusted && !state.is_bay_silent && !state.has_failed_breaker &&
+         state.mw >= min_unit_output_mw &&
+         snapshot.substations[model.buses[bus].substation] == SubstationHealth::healthy &&
+         !model.substations[model.buses[bus].substation].is_ems_only &&
+         !std::ranges::binary_search(settings.inhibited_units, id) &&
+         power_flow.get_island(bus) == 0 &&
+         std::ranges::none_of(radial_lines.get_lines(), [&](ContingencyId line) {
+           return radial_lines.is_bus_behind(bus, line);
+         });
+}
+
+std::uint32_t round_up_to_kw(double power_mw) {
+  return static_cast<std::uint32_t>(std::min<double>(std::ceil(1000 * power_mw), UINT32_MAX));
+}
+
+}  // namespace
+
+UnitTrips make_unit_trips(const GridModel& model, const GridSnapshot& snapshot,
+                          const Settings& settings, const PowerFlow& power_flow,
+                          const FlowSolution& solution, const BalanceConstraint& balance,
+                          const UnitSet* considered_units) {
+  std::vector<AvailableUnit> units;
+  for (const TrippableUnit& registered : model.trippable_units) {
+    const UnitId id = registered.generator;
+    const std::uint32_t index = get_generator_index(id);
+    const double output_mw = solution.generator_output_mw[index];
+    if ((considered_units != nullptr && !std::ranges::binary_search(*considered_units, id)) ||
+        output_mw < min_unit_output_mw || units.size() == max_armed_unit_count ||
+        !is_unit_available(model, snapshot, settings, power_flow, balance.get_radial_lines(), id)) {
+      continue;
+    }
+    const Generator& generator = model.generators[index];
+    // The power flow spreads the grid's losses and the meters' errors over every unit.
+    const double high_mw = std::max<double>(output_mw, snapshot.generators[index].mw);
+    const ResponseShares shares = balance.compute_unit_shares(id);
+    units.push_back(
+        {.id = id,
+         .bus = generator.bus,
+         .substation = model.buses[generator.bus].substation,
+         .contingency = find_monitoring_contingency(model, id),
+         .output_mw = output_mw,
+         .max_output_kw =
+             round_up_to_kw(std::clamp(generator.capacity_mw, high_mw, max_load_growth * high_mw)),
+         .loss_mw = high_mw + balance.get_headroom_mw() * std::max(shares.inertia, shares.governor),
+         .cost = registered.cost * output_mw,
+         .shares = shares});
+  }
+  std::ranges::sort(units, {}, &AvailableUnit::id);
+  const UnitLimits limits{
+      static_cast<std::uint32_t>(1000 * model.max_generation_trip_mw.value_or(0)),
+      compute_max_single_mw(model, solution, balance.get_main_island())};
+  return {std::move(units), limits, model.contingencies.size()};
+}
+
+void add_armed_units(const UnitTrips& trips, const ShedOrder& order, CommonSection& common) {
+  common.max_generation_trip_kw = trips.get_limits().cap_kw;
+  for (const AvailableUnit& unit : trips.get_units()) {
+    common.units.push_back({unit.id, unit.substation, unit.max_output_kw,
+                            order.round_down_to_units(unit.output_mw),
+                            order.round_up_to_units(unit.loss_mw), unit.contingency});
+  }
+}
+
+void remove_unused_units(CommonSection& common) {
+  std::vector<bool> is_used(common.units.size());
+  for (const ContingencyRule& rule : common.contingencies) {
+    std::ranges::for_each(rule.units, [&](std::uint32_t index) { is_used[index] = true; });
+  }
+  std::vector<std::uint32_t> new_indices;
+  std::vector<ArmedUnit> used;
+  for (std::size_t index = 0; index < is_used.size(); ++index) {
+    new_indices.push_back(used.size());
+    if (is_used[index]) {
+      used.push_back(common.units[index]);
+    }
+  }
+  for (ContingencyRule& rule : common.contingencies) {
+    std::ranges::for_each(rule.units, [&](std::uint32_t& index) { index = new_indices[index]; });
+  }
+  common.units = std::move(used);
+  if (common.units.empty()) {
+    common.max_generation_trip_kw = 0;
+  }
+}
+
+}  // namespace ras

@@ -1,0 +1,34 @@
+#pragma once
+
+// The register of the units that are contracted for trips: GridModel::trippable_units.
+
+#include "grid/grid_model.hpp"
+
+namespace ras {
+
+/// The keys trippable_units and max_generation_trip_mw of a scenario, and the flags of ras-grid.
+struct UnitRegistration {
+  static constexpr double max_cap_mw = 1e6;
+
+  bool registers_all = false;
+  double max_generation_trip_mw = 3000;
+};
+
+/// If registers_all is set, replaces the register with every unit that can be contracted, at the
+/// default cost, and sets the cap. Otherwise the model is unchanged.
+void register_units(const UnitRegistration& registration, GridModel& model);
+
+/// Null if the unit is not registered.
+const TrippableUnit* find_trippable_unit(const GridModel& model, UnitId unit);
+
+/// The contingency that is the unit's own loss, if there is one.
+std::optional<ContingencyId> find_monitoring_contingency(const GridModel& model, UnitId unit);
+
+/// Throws InputError, naming the element and field. The generators must be valid.
+void validate_trippable_units(const GridModel& model);
+
+/// Throws InputError if the model registers a unit, because a running scheme cannot command one.
+/// source_name is the file or request that the model is from.
+void reject_trippable_units(const GridModel& model, std::string_view source_name);
+
+}  // namespace ras

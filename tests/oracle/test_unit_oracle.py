@@ -1,0 +1,36 @@
+"""A quick case of verify_units.py."""
+
+import pytest
+from product_tools import compute_table, make_grid
+from test_arming_oracle import get_case_path
+from verify_units import UnitStudy
+
+UNITS = ("--trippable-units", "all")
+
+
+def test_units_meet_every_bound_on_a_stressed_case():
+    path = get_case_path("case_ACTIVSg200")
+    document = make_grid(
+        "--case", path, "--stressed", "--feeders", 1200, "--contingencies", 40, *UNITS
+    )
+    study = UnitStudy(document, ["--threads", 2], sample_size=60, seed=1)
+    assert sum(bool(study.units[case]) for case in study.singles) >= 5
+    assert sum(map(study.table.is_alarmed, study.singles)) < sum(
+        map(study.plain.is_alarmed, study.singles)
+    )
+    assert study.run_checks() == []
+
+
+def test_unit_mw_is_the_output_of_the_entrys_units_and_respects_the_cap():
+    size = ("--substations", 240, "--zones", 8, "--feeders", 1200, "--contingencies", 60)
+    singles = [[index] for index in range(60)]
+    table = compute_table(make_grid(*size, *UNITS), sets=singles)
+    outputs_mw = [
+        sum(table.details["generator_mw"][unit] for unit in units)
+        for units in table.document["unit_entries"]
+    ]
+    assert max(outputs_mw) > 100
+    reported_mw = [entry["unit_mw"] for entry in table.details["contingencies"]]
+    assert reported_mw == pytest.approx(outputs_mw, rel=0.01)
+    capped = compute_table(make_grid(*size, *UNITS, "--max-generation-trip-mw", 100))
+    assert max(entry["unit_mw"] for entry in capped.details["contingencies"]) <= 100

@@ -761,6 +761,26 @@ paths:
                   next_cursor: *cursor
         default: *error
 
+  /openings:
+    get:
+      summary: The stored openings for which the substation knows of no command
+      x-role: viewer
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+        - {name: feeder, in: query, schema: {type: integer}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/UncommandedOpening"}}
+                  next_cursor: *cursor
+        default: *error
+
   /trips:
     get:
       summary: The stored trips of every cause, without those of functional tests
@@ -1383,6 +1403,7 @@ components:
         episode_id: {type: string, description: The first event of the episode.}
         is_acknowledged: {type: boolean, description: Committed by a majority.}
         version: {type: [integer, "null"], description: The version used; null until acknowledged.}
+        is_version_stated: {type: boolean, description: "A substation has stated that it used this version. Otherwise it is derived from the reports."}
         entry_mw: {type: [number, "null"], description: The entry of the episode's events up to and including this one. Null until it is committed.}
         tripped_mw: {type: number, description: Of this event's targets; 0 for a functional test.}
         withheld_mw: {type: number, description: "Branch relief that the episode did not shed at once, because of the frequency."}
@@ -1397,10 +1418,30 @@ components:
       properties:
         <<: *event_totals
         episode: {oneOf: [$ref: "#/components/schemas/Episode", type: "null"]}
+        aliases: {type: array, items: {type: string}, description: "The other IDs that detectors gave this event. Each serves as its event_id in a path, unless another event has it."}
+        reports:
+          type: array
+          description: Every detector's report. Empty for an event that release 0.2 has stored, as are the selections.
+          items:
+            type: object
+            properties:
+              <<: *event_record
+              power_kw: {type: [integer, "null"]}
+              detector: {type: integer}
+        selections:
+          type: array
+          description: What the substations have stated, grouped by the report and the table on which they acted.
+          items:
+            type: object
+            properties:
+              version: {type: integer}
+              report: {type: object, properties: {<<: *event_record, power_kw: {type: [integer, "null"]}}}
+              substations: *ids
+              feeders: {type: array, items: {type: object, properties: {feeder: {type: integer}, earlier_position: &position {enum: [closed, open, unknown]}}}}
         openings:
           type: array
           description: Everything that opened in the episode, by cause. Trips that name no event count until 30 s after its last event, or until the next episode.
-          items: {type: object, properties: {cause: {enum: [table, default, makeup, underfrequency, manual]}, feeders: *ids, load_mw: {type: number}}}
+          items: {type: object, properties: {cause: {enum: [table, default, makeup, underfrequency, manual, cause_unknown]}, feeders: *ids, load_mw: {type: number}}}
         targets:
           type: array
           items:
@@ -1448,7 +1489,22 @@ components:
         outcome: {enum: [tripped, breaker_failed]}
         commanded_at_us: {type: integer}
         load_mw: {type: number}
-        is_inferred: {type: boolean, description: "From telemetry, with no confirmation; commanded_at_us is then the detection time."}
+        earlier_position: {<<: *position, description: "Just before the command. If it is unknown, the breaker may have been open already."}
+        evidence:
+          enum: [command, pickup, order, telemetry]
+          description: "command is the substation's record. With pickup (a stage's, in its journal) or order (a committed one), it found the breaker open after a crash. Releases up to 0.2 inferred trips from telemetry."
+        is_inferred: {type: boolean, description: "The evidence is not command. commanded_at_us is then the end of the stage's delay, or the time of the order or the detection."}
+
+    UncommandedOpening:
+      type: object
+      properties:
+        feeder: {type: integer}
+        feeder_name: *past_name
+        cause: {type: string, description: "cause_unknown, or the cause of the trip with evidence order that explains it."}
+        closed_at_us: {type: [integer, "null"], description: The latest closed position that the substation knows.}
+        opened_at_us: {type: integer, description: The first open position.}
+        is_observed: {type: boolean, description: False if the substation found the breaker open at its start.}
+        load_mw: {type: number, description: "The last measurement, or 0."}
 
     NamedTrip:
       type: object

@@ -113,6 +113,9 @@ below, and are deleted in the next. **Mixed:** an old detector at L hears no set
 
 ## 4. Immutable history records
 
+[The design that was built](statements.md) is smaller: it appends a list of statements to `Confirmation`, `Acknowledgement` and `RecordTrips`, with no numbers. `TripRecord` has gained
+`earlier_position` and `evidence`, so an actuator's kind follows those.
+
 The echo in `Acknowledgement` makes every member of `TripRecord` part of the protocol, and costs 30 bytes a trip. Statements are numbered instead.
 
 | message or record | change | bytes |

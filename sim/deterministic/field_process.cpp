@@ -9,15 +9,15 @@ namespace ras::sim::deterministic {
 
 void FieldProcess::start_program(DiskContent disk) {
   const TableImage& default_image = world_.provisioned_default->image;
+  if (disk != DiskContent::intact) {
+    files_ = disk == DiskContent::old ? old_files_ : StoredFiles{};
+  }
   if (id_.role == Role::detector) {
     node_ = std::make_unique<Detector>(
         id_, world_.layout,
         list_monitored_elements(make_detector_lan_config(world_.model, id_.index / 2, {})),
-        default_image.id, read_clocks());
+        default_image.id, read_clocks(), files_.journal);
   } else {
-    if (disk != DiskContent::intact) {
-      files_ = disk == DiskContent::old ? old_files_ : StoredFiles{};
-    }
     node_ = std::make_unique<SubstationNode>(
         id_, world_.layout, world_.model.substations[id_.index].zone,
         world_.substation_feeders[id_.index], default_image, files_, read_clocks());

@@ -1,4 +1,5 @@
 #include "field/daemon/field_program.hpp"
+#include "field/daemon/stored_files.hpp"
 #include "field/detector/detector.hpp"
 #include "net/goose/relay_mapping.hpp"
 
@@ -10,9 +11,10 @@ std::unique_ptr<FieldNode> create_detector(const NodeConfig& config,
   SchemeLayout layout = config.layout;
   // scheme.toml can omit the count.
   layout.substation_count = count_peers(config.wan, Role::substation);
+  const Bytes journal = read_stored_file(config.data_directory, StoredFile::journal);
   auto detector = std::make_unique<Detector>(config.node, std::move(layout),
                                              list_monitored_elements(config.station_lan),
-                                             provisioned_default.id, read_clocks());
+                                             provisioned_default.id, read_clocks(), journal);
   if (!config.wan.multicast) {
     detector->disable_multicast();
   }

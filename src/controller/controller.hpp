@@ -211,7 +211,7 @@ class Controller {
   DetailsCache details_cache_;
   MakeupPlanner makeup_planner_{context_, registry_, details_cache_};
   FieldMonitor field_monitor_;
-  LedgerReconciler reconciler_{context_, registry_, field_monitor_, tracker_};
+  LedgerReconciler reconciler_{context_, field_monitor_, tracker_};
   OpeningReports opening_reports_;
   RestorationPlanner restorations_;
   Endorser endorser_;

@@ -128,6 +128,7 @@ Controller::Verdict Controller::handle_notice(NodeId sender, const EventNotice& 
     return std::chrono::abs(now - report.detected_at) > timing::table_life;
   });
   tracker_.add_notice(notice, now);
+  trip_recorder_.add_report(sender, notice.event, now);
   return std::nullopt;
 }
 
@@ -144,7 +145,8 @@ Controller::Verdict Controller::handle_confirmation(NodeId sender, const Confirm
   // wait for this controller's time too.
   if (!is_current(confirmation.sent_at) ||
       !(clock_.is_confirmed() ||
-        std::ranges::all_of(confirmation.events, is_current, &EventRecord::detected_at))) {
+        (confirmation.statements.empty() &&
+         std::ranges::all_of(confirmation.events, is_current, &EventRecord::detected_at)))) {
     return DropCause::expired;
   }
   for (const EventRecord& event : confirmation.events) {
@@ -152,6 +154,11 @@ Controller::Verdict Controller::handle_confirmation(NodeId sender, const Confirm
       registry_.add_confirmed_report(event, now);
     } else {
       registry_.add_witness(sender.index, event, now);
+    }
+  }
+  for (const Statement& statement : confirmation.statements) {
+    if (const auto* const selection = std::get_if<Selection>(&statement)) {
+      registry_.add_witness(sender.index, selection->report, now);
     }
   }
   for (const TripRecord& trip : registry_.resolve_ids(confirmation).trips) {

@@ -23,6 +23,22 @@ bool are_events_valid(const GridModel& model, std::span<const EventRecord> event
   });
 }
 
+bool is_own_statement(const GridModel& model, NodeId substation, const Statement& statement) {
+  const auto owns_feeder = [&](FeederId feeder) {
+    return owns_point(model, substation, {PointKind::feeder, feeder});
+  };
+  if (const auto* const opening = std::get_if<UncommandedOpening>(&statement)) {
+    return owns_feeder(opening->feeder) && std::isfinite(opening->load_mw);
+  }
+  const auto* const selection = std::get_if<Selection>(&statement);
+  return selection != nullptr && !selection->report.id.is_test &&
+         are_events_valid(model, {&selection->report, 1}) &&
+         std::ranges::all_of(selection->feeders, [&](const SelectedFeeder& selected) {
+           return owns_feeder(selected.feeder) &&
+                  selected.earlier_position <= EarlierPosition::open;
+         });
+}
+
 }  // namespace
 
 bool is_field_node(const GridModel& model, NodeId node) {
@@ -69,16 +85,25 @@ bool may_send(const GridModel& model, const GridModel& sender_model, NodeId send
 bool may_send(const GridModel& model, const GridModel& sender_model, NodeId sender,
               const Confirmation& confirmation) {
   if (sender.role == Role::detector) {
-    return confirmation.trips.empty() && are_events_valid(model, confirmation.events) &&
+    return confirmation.trips.empty() && confirmation.statements.empty() &&
+           are_events_valid(model, confirmation.events) &&
            std::ranges::all_of(confirmation.events, [&](const EventRecord& event) {
              return is_watched_by(sender_model, event.id.contingency, sender);
            });
   }
-  return !confirmation.trips.empty() && are_events_valid(model, confirmation.events) &&
+  return sender.role == Role::substation &&
+         !(confirmation.trips.empty() && confirmation.statements.empty()) &&
+         are_events_valid(model, confirmation.events) &&
+         std::ranges::all_of(confirmation.statements,
+                             [&](const Statement& statement) {
+                               return is_own_statement(model, sender, statement);
+                             }) &&
          std::ranges::all_of(confirmation.trips, [&](const TripRecord& trip) {
            return owns_point(model, sender, {PointKind::feeder, trip.feeder}) &&
                   trip.cause <= TripCause::frequency_loop &&
-                  trip.outcome <= TripOutcome::breaker_failed && std::isfinite(trip.load_mw);
+                  trip.outcome <= TripOutcome::breaker_failed && std::isfinite(trip.load_mw) &&
+                  trip.earlier_position <= EarlierPosition::open &&
+                  trip.evidence <= TripEvidence::pickup;
          });
 }
 

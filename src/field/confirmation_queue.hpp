@@ -4,7 +4,8 @@
 
 namespace ras {
 
-/// Events and trips that no controller has acknowledged yet. They are resent with backoff.
+/// Events, trips and statements that no controller has acknowledged yet. They are resent with
+/// backoff.
 class ConfirmationQueue {
  public:
   struct Item {
@@ -12,8 +13,10 @@ class ConfirmationQueue {
     std::optional<TripRecord> trip;
     /// It comes from the journal, so this run's clock did not date it.
     bool is_restored = false;
+    /// Present only without event and trip.
+    std::optional<Statement> statement;
 
-    RAS_FIELDS(event, trip)
+    RAS_FIELDS(event, trip, statement)
   };
 
   /// Replaces an earlier record of the same event.
@@ -22,23 +25,30 @@ class ConfirmationQueue {
   void add_trip(const TripRecord& trip, const std::optional<EventRecord>& event, TimePoint send_at);
   /// Removes the command's record from the queue, and from messages that have not been sent yet.
   void cancel_trip(const BreakerCommand& command, std::span<OutgoingMessage> messages);
+  void add_statement(Statement statement, TimePoint send_at);
+  void erase_statements();
   void restore_item(const Item& item, TimePoint send_at);
   void handle_acknowledgement(const Acknowledgement& acknowledgement);
 
-  void handle_timer(TimePoint now, std::vector<OutgoingMessage>& messages);
+  /// Statements wait until level is level_1.
+  void handle_timer(TimePoint now, FormatLevel level, std::vector<OutgoingMessage>& messages);
   TimePoint get_deadline() const { return items_.empty() ? no_deadline : send_at_; }
   void restart_timer(TimePoint now) { send_at_ = now; }
   /// Call after the node's time has stepped by more than max_dating_error.
   void shift_times(Duration step);
 
   const std::vector<Item>& get_items() const { return items_; }
+  /// Increases whenever the items change.
+  std::uint64_t get_revision() const { return revision_; }
 
  private:
+  void send_statements(TimePoint now, std::vector<OutgoingMessage>& messages) const;
   void add_item(const Item& item, TimePoint send_at);
 
   std::vector<Item> items_;
   TimePoint send_at_ = no_deadline;
   std::uint32_t send_count_ = 0;
+  std::uint64_t revision_ = 0;
 };
 
 }  // namespace ras

@@ -10,7 +10,7 @@ struct AlarmChange {
   bool is_active = false;
 };
 
-/// The files in a substation's data directory.
+/// The files in a field node's data directory. A detector has only a journal.
 enum class StoredFile : std::uint8_t { journal, default_table };
 
 /// Replace the file atomically, then call FieldNode::handle_write_result.

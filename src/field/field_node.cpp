@@ -286,7 +286,10 @@ void FieldNode::handle_timer(const ClockReading& clocks) {
   const TimePoint now = get_time(clocks.monotonic);
   wall_lag_ = now - clocks.wall;
   process_timer(now);
-  confirmations_.handle_timer(now, actions_.messages);
+  if (format_level_ == FormatLevel::level_0 && tables_.find_newest() != nullptr) {
+    confirmations_.erase_statements();
+  }
+  confirmations_.handle_timer(now, format_level_, actions_.messages);
   // No answer says that there are no such events, and one can be lost, so the request is repeated.
   if (now >= heartbeat_at_ && tables_.find_newest() != nullptr && may_lack_open_events(now)) {
     table_receiver_.start_discovery(now);

@@ -3,7 +3,6 @@
 #include "grid/scheme_design.hpp"
 #include "scheme/protocol/event_time.hpp"
 #include "tests/controller/controller_cluster.hpp"
-#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -62,7 +61,7 @@ TEST_F(EventIdentity, StreamIsResetOnlyIfAnAnnouncedIdIsReplaced) {
   ASSERT_NE(get_history().find_event(stored.id), nullptr);
   EXPECT_EQ(nodes[get_follower()].record.feed_gap_count, 1);
   EXPECT_EQ(nodes[get_leader()].record.feed_gap_count, 0);
-  EXPECT_KNOWN_BUG(get_history().find_event(replaced.id) != nullptr);
+  EXPECT_EQ(get_history().find_alias(replaced.id), get_history().find_event(stored.id));
 }
 
 TEST_F(EventIdentity, ContingencyThatIsAddedAfterARestoreHasItsLostEventsCovered) {

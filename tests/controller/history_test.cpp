@@ -2,7 +2,6 @@
 
 #include "base/codec.hpp"
 #include "tests/controller/controller_cluster.hpp"
-#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -99,7 +98,7 @@ TEST_F(EventOnAnOldTable, ShorterTableLifeAtTheUpgradeRewritesNoEvent) {
   restart_with_shorter_table_life();
   const EventPointer stored = get_history().find_event(event);
   ASSERT_NE(stored, nullptr);
-  EXPECT_KNOWN_BUG(stored->entry == expected);
+  EXPECT_EQ(stored->entry, expected);
 }
 
 TEST_F(StoredHistory, DiskOfAnotherHistoryChangesNothing) {

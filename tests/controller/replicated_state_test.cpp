@@ -3,7 +3,6 @@
 #include "base/errors.hpp"
 #include "scheme/protocol/episode_entry.hpp"
 #include "tests/controller/controller_cluster.hpp"
-#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -141,7 +140,7 @@ TEST(ReplicatedState, LateEventRevisesAFinalEpisodeWholeOrNotAtAll) {
   }
 }
 
-// The late event makes the storm budget withhold the last one's relief, which is final.
+// The late event makes the storm budget withhold the last one's relief.
 TEST(ReplicatedState, LateEventJoinsTheFinalEpisodeThatItOverlaps) {
   const GridModel& model = *get_test_model();
   const CommitTable table{
@@ -149,6 +148,7 @@ TEST(ReplicatedState, LateEventJoinsTheFinalEpisodeThatItOverlaps) {
   std::size_t split_count = 0;
   for (ContingencyId last = 2; last < model.contingencies.size(); ++last) {
     ReplicatedState state = make_state();
+    state.apply_command(RaiseFormatLevel{FormatLevel::level_1});
     state.apply_command(table);
     state.apply_command(
         RecordTrips{{make_event(1, table, 1500ms), make_event(last, table, 1520ms)}});
@@ -157,7 +157,7 @@ TEST(ReplicatedState, LateEventJoinsTheFinalEpisodeThatItOverlaps) {
     ASSERT_THAT(state.get_history().events, SizeIs(3));
     split_count += state.get_history().get_episodes(3).size() - 1;
   }
-  EXPECT_KNOWN_BUG(split_count == 0);
+  EXPECT_EQ(split_count, 0);
 }
 
 TEST(ReplicatedState, EventAfterAKeptEpisodeCarriesTheLateEventThatItLacks) {
@@ -222,6 +222,7 @@ TEST(ReplicatedState, EventOnTheLocalDefaultKeepsTheOneThatTheFieldHeld) {
 /// The entry of an event in a history that has only the provisioned default.
 PrefixEntry record_event_on_backup(const TableId& reported_default) {
   ReplicatedState state = make_state();
+  state.apply_command(RaiseFormatLevel{FormatLevel::level_1});
   state.apply_command(RecordTrips{{{{0, 1}, start_time + 9s, reported_default}}});
   return state.get_history().events.at(0)->entry;
 }
@@ -236,7 +237,7 @@ TEST(ReplicatedState, EventOnALocalDefaultThatIsNotStoredGetsNoTargetsOfAnother)
 TEST(ReplicatedState, EventOfARestartedDetectorGetsNoTargetsOfABackupsDefault) {
   ASSERT_THAT(record_event_on_backup(make_default(5s).table.image.id).feeders, IsEmpty());
   const PrefixEntry entry = record_event_on_backup(TableId{});
-  EXPECT_KNOWN_BUG(entry.feeders.empty());
+  EXPECT_THAT(entry.feeders, IsEmpty());
 }
 
 TEST(ReplicatedState, ReplacedDefaultsEvictNoVersion) {

@@ -1,7 +1,6 @@
 #include "scheme/protocol/target_bitmap.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "tests/controller/controller_cluster.hpp"
-#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -49,7 +48,7 @@ TEST_F(Reports, FailedTargetThatOpensMuchLaterStaysFailed) {
 
 // A confirmation over two paths of 80 ms takes 160 ms, so at 150 ms the controllers have the same
 // inputs from a dead substation as from a distant one.
-TEST_F(Reports, TargetOfANewlyDeadSubstationIsUnreachableWithin150Ms) {
+TEST_F(Reports, TargetOfANewlyDeadSubstationIsReportedWithin150MsAndUnreachableWithin1S) {
   const EventRecord event = trip_contingency(find_large_contingency());
   const FeederId lost = targets.front();
   silent_substations.insert(get_substation(lost).index);
@@ -60,7 +59,7 @@ TEST_F(Reports, TargetOfANewlyDeadSubstationIsUnreachableWithin150Ms) {
   open_targets(event, dead_targets);
   run_for(150ms);
   const TargetStatus status = nodes[0].record.get_statuses(event.id).at(lost);
-  EXPECT_KNOWN_BUG(status == TargetStatus::unreachable);
+  EXPECT_EQ(status, TargetStatus::unconfirmed);
   run_for(850ms);
   EXPECT_EQ(nodes[0].record.get_statuses(event.id).at(lost), TargetStatus::unreachable);
 }
@@ -271,7 +270,9 @@ TEST_F(Reports, NothingIsAcknowledgedWithoutAMajority) {
   EXPECT_THAT(nodes[leader].record.get_messages<Acknowledgement>(), IsEmpty());
   // The others had heard the same confirmations, and commit them under their new leader.
   EXPECT_THAT(nodes[get_leader()].record.acknowledged, SizeIs(targets.size() + 1));
-  EXPECT_THAT(nodes[get_leader()].record.get_messages<Acknowledgement>(), SizeIs(targets.size()));
+  // One for each trip, and one for the detector's report.
+  EXPECT_THAT(nodes[get_leader()].record.get_messages<Acknowledgement>(),
+              SizeIs(targets.size() + 1));
 }
 
 TEST_F(Reports, FollowerForwardsWhatTheLeaderDidNotHear) {
@@ -285,7 +286,7 @@ TEST_F(Reports, FollowerForwardsWhatTheLeaderDidNotHear) {
   EXPECT_EQ(summarize_episode(get_history().find_episode(event.id)).tripped_feeders, targets);
 }
 
-TEST_F(Reports, TripOfASubstationThatDiedIsInferredAndThenCorrected) {
+TEST_F(Reports, TargetOfASubstationThatDiedHasAnUnknownCauseUntilItsTripIsConfirmed) {
   const EventRecord event = trip_contingency(find_large_contingency());
   const FeederId feeder = targets.front();
   silent_substations = {get_substation(feeder).index};
@@ -293,16 +294,23 @@ TEST_F(Reports, TripOfASubstationThatDiedIsInferredAndThenCorrected) {
   grid.set_feeder_closed(feeder, false);
   run_for(70s);
   silent_substations.clear();
+  const UncommandedOpening opening{feeder, event.detected_at - 1s, get_now(), false};
+  send_to_controllers(get_substation(feeder), Confirmation{{}, {}, get_now(), {opening}});
   run_for(4s);
   const auto get_trip = [&] {
     return summarize_event(*get_view(get_follower()), event.id)->targets.front().trip;
   };
-  ASSERT_TRUE(get_trip());
-  EXPECT_TRUE(get_trip()->is_inferred);
-  EXPECT_EQ(nodes[0].record.get_statuses(event.id).at(feeder), TargetStatus::tripped);
+  const auto list_openings = [&] {
+    return list_unexplained_openings(get_history(), get_history().find_episode(event.id));
+  };
+  EXPECT_FALSE(get_trip());
+  EXPECT_THAT(list_openings(), ElementsAre(Field(&UncommandedOpening::feeder, feeder)));
+  EXPECT_THAT(*get_view(get_follower())->shed_feeders, Contains(feeder));
   confirm_trip(event, feeder);
   run_for(200ms);
-  EXPECT_FALSE(get_trip()->is_inferred);
+  EXPECT_TRUE(get_trip());
+  EXPECT_THAT(list_openings(), IsEmpty());
+  EXPECT_EQ(nodes[0].record.get_statuses(event.id).at(feeder), TargetStatus::tripped);
   EXPECT_THAT(get_history().find_event(event.id)->trips, SizeIs(targets.size()));
 }
 
@@ -387,21 +395,33 @@ class LateReports : public Reports {
     return get_history().events.at(0)->entry.table;
   }
 
+  void state_empty_selection(const EventRecord& report) {
+    send_to_controllers(get_substation(0),
+                        Confirmation{{}, {}, get_now(), {Selection{report, report.table.version}}});
+  }
+
   EventRecord other_;
   EventRecord preferred_;
 };
 
-// If the preferred report's entry is empty, no substation says that it has used that one.
 TEST_F(LateReports, HistoryTakesThePreferredOfTwoLateReportsWithoutATrip) {
   confirm_other_report();
+  state_empty_selection(preferred_);
   EXPECT_EQ(confirm_report(preferred_), preferred_.table);
   EXPECT_EQ(confirm_report(other_), preferred_.table);
 }
 
-// The controllers get the same messages if a partition kept that report from every substation.
+TEST_F(LateReports, PreferredReportWithoutAHoldNeedsNoSelection) {
+  confirm_other_report();
+  preferred_.hold = {};
+  EXPECT_EQ(confirm_report(preferred_), preferred_.table);
+  EXPECT_EQ(confirm_report(other_), preferred_.table);
+}
+
 TEST_F(LateReports, PreferredReportThatNoSubstationHeardIsNotStored) {
   confirm_other_report();
-  EXPECT_KNOWN_BUG(confirm_report(preferred_) != preferred_.table);
+  EXPECT_NE(confirm_report(preferred_), preferred_.table);
+  EXPECT_THAT(get_history().events.at(0)->reports, SizeIs(2));
 }
 
 TEST_F(LateReports, ReportThatASubstationUsedIsKept) {

@@ -1,10 +1,10 @@
 // Which openings the ledger holds, and which of them a restoration undoes.
 
 #include "controller/commands/reclose_check.hpp"
+#include "controller/state/statements.hpp"
 #include "grid/measurement_points.hpp"
 #include "tests/controller/restoration_fixture.hpp"
 #include "tests/controller/small_entry.hpp"
-#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -218,7 +218,7 @@ TEST_F(Restorations, FailedTargetThatOpensMuchLaterStaysFailedAcrossARestart) {
   run_for(3s);
   ASSERT_THAT(get_history().find_event(event.id)->open_targets, IsEmpty());
   restart_controllers_after(0s);
-  EXPECT_KNOWN_BUG(get_history().find_event(event.id)->open_targets.empty());
+  EXPECT_THAT(get_history().find_event(event.id)->open_targets, IsEmpty());
 }
 
 TEST_F(Restorations, MakeupFeederIsNoTargetOfALaterEventOfItsEpisode) {
@@ -298,8 +298,7 @@ TEST_F(Restorations, TargetThatACrewOpensJustAfterItsSubstationCrashesIsNoTrip) 
   run_for(2s);
   silent_substations = unreachable_substations = {};
   run_for(6s);
-  EXPECT_KNOWN_BUG(
-      std::ranges::count(summarize_episode(get_history().events).tripped_feeders, feeder) == 0);
+  EXPECT_THAT(summarize_episode(get_history().events).tripped_feeders, Not(Contains(feeder)));
 }
 
 TEST_F(Restorations, InferredTripIsRestoredOnlyOnceItsSubstationReportsIt) {
@@ -321,7 +320,7 @@ TEST_F(Restorations, InferredTripIsRestoredOnlyOnceItsSubstationReportsIt) {
   EXPECT_THAT(feeder, Not(is_open()));
 }
 
-TEST_F(Restorations, TripJustBeforeItsSubstationsFirstTelemetryIsStoredAndStaysOpen) {
+TEST_F(Restorations, TargetThatIsOpenInItsSubstationsFirstTelemetryIsListedAsShedAndStaysOpen) {
   const ContingencyId contingency = find_large_contingency();
   const FeederId feeder = list_targets(contingency).front();
   silent_substations = {get_substation(feeder).index};
@@ -334,7 +333,8 @@ TEST_F(Restorations, TripJustBeforeItsSubstationsFirstTelemetryIsStoredAndStaysO
   run_for(6s);
   restore_feeders();
   EXPECT_THAT(feeder, is_open());
-  EXPECT_THAT(summarize_episode(get_history().events).tripped_feeders, Contains(feeder));
+  EXPECT_THAT(*get_view(0)->shed_feeders, Contains(feeder));
+  EXPECT_TRUE(is_target_open(*get_history().find_event(event.id), feeder));
 }
 
 TEST_F(Restorations, LedgerOfABackupIsRestoredOnlyWhereTheSubstationAgrees) {

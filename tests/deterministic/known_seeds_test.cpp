@@ -45,7 +45,7 @@ system = {{controllers = 3, telemetry_per_s = 1000}}
 }
 
 TEST(KnownSeed, MakeupForTwoLateReportsUsesTheStoredVersion) {
-  EXPECT_KNOWN_BUG(is_shed_bounded(R"(
+  EXPECT_TRUE(is_shed_bounded(R"(
 duration_s = 24
 seed = 26013
 step = [

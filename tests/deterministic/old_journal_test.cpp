@@ -1,11 +1,10 @@
 #include "tests/deterministic/small_scenario.hpp"
-#include "tests/support/known_bugs.hpp"
 
 namespace ras::sim::deterministic {
 namespace {
 
-// The journal and the first position both have the feeders open, so the substation confirms
-// nothing. No controller has seen them closed.
+// The journal and the first position both have the feeders open, and no controller has seen them
+// closed.
 TEST(OldJournal, TripOnAnOldJournalIsStoredAfterAControllerOutage) {
   std::size_t trip_count = 0;
   std::size_t missing_count = 0;
@@ -27,7 +26,7 @@ step = [
     missing_count += run.findings.rules["P7 complete history"].violated;
   }
   ASSERT_GT(trip_count, 0);
-  EXPECT_KNOWN_BUG(missing_count == 0);
+  EXPECT_EQ(missing_count, 0);
 }
 
 // The controllers run, and see the feeders open for only about 2 s.

@@ -18,7 +18,7 @@ TEST(ConfirmationQueue, StepOfTheTimeMovesOnlyWhatThisRunDatedOnUnconfirmedTime)
                  start_time);
   queue.shift_times(-1h);
   std::vector<OutgoingMessage> messages;
-  queue.handle_timer(start_time + 1s, messages);
+  queue.handle_timer(start_time + 1s, newest_format_level, messages);
   const auto& confirmation = std::get<Confirmation>(messages.at(0).message);
   EXPECT_EQ(confirmation.sent_at, start_time + 1s);
   EXPECT_THAT(confirmation.trips,

@@ -91,6 +91,10 @@ class RestorationTest : public SubstationTest {
       deliver_sample({.point = {PointKind::frequency, 0},
                       .value = 48.9F - 0.01F * static_cast<float>(sample_index),
                       .measured_at = TimePoint(now)});
+      // Only a write that starts before the command completes.
+      if (node->get_actions().commands.empty()) {
+        finish_writes();
+      }
       advance_to(now + 40ms);
     }
     ASSERT_THAT(take_commands(), testing::Contains("9 underfrequency 0 none"));

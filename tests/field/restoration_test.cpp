@@ -1,7 +1,6 @@
 // Which breakers a substation closes for a restoration, and how often.
 
 #include "tests/field/restoration_fixture.hpp"
-#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -57,20 +56,26 @@ TEST_F(RestorationTest, OpeningAfterALongPositionGapStaysOpen) {
 }
 
 TEST_F(RestorationTest, CommandBeforeTheFirstPositionDoesNotRepeatAJournalledOpening) {
+  map_counter();
   shed_feeder();
   restart(disk);
   shed_feeder();
   EXPECT_EQ(count_confirmed_openings(), 1);
 }
 
-// A breaker that has stayed open gives the same journal and positions.
+// A breaker that has stayed open gives the same journal and positions, so the record says that its
+// earlier position is unknown.
 TEST_F(RestorationTest, TripBeforeTheFirstPositionOnAnOldJournalIsConfirmed) {
   report_position_for(false, 1s);
   const StoredFiles old_disk = disk;
   report_position_for(true, 1s);
   restart(old_disk);
   shed_feeder();
-  EXPECT_KNOWN_BUG(count_confirmed_openings() == 1);
+  EXPECT_THAT(take_confirmed_trips(),
+              AllOf(Not(IsEmpty()),
+                    Each(AllOf(Field(&TripRecord::outcome, TripOutcome::tripped),
+                               Field(&TripRecord::earlier_position, EarlierPosition::unknown)))));
+  EXPECT_THAT(execute_close_order(), IsEmpty());
 }
 
 TEST_F(RestorationTest, LostCloseCommandIsRepeatedALimitedNumberOfTimes) {
@@ -162,7 +167,7 @@ TEST_F(RestorationTest, UnderfrequencyTripIsConfirmedAfterACrashBeforeTheJournal
   restart(disk);
   report_feeder(9, false);
   advance_to(now + 3s);
-  EXPECT_KNOWN_BUG(count_confirmed_openings() == 1);
+  EXPECT_EQ(count_confirmed_openings(), 1);
 }
 
 TEST_F(RestorationTest, CloseIsNotRepeatedAfterALostState) {

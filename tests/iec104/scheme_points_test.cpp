@@ -56,12 +56,14 @@ class SchemePointsTest : public testing::Test {
   }
 
   /// Advances the time, and returns the changes of feeder 4.
-  std::vector<Point> take_feeder_changes() {
+  std::vector<Point> take_feeder_changes() { return take_changes(feeder_address); }
+
+  std::vector<Point> take_changes(ObjectAddress address) {
     view.status.time += 1s;
     view.history = std::make_shared<History>(*history);
     scheme_points_.list_points(view);
     std::vector<Point> changes = scheme_points_.take_changes();
-    std::erase_if(changes, [](const Point& point) { return point.address != feeder_address; });
+    std::erase_if(changes, [&](const Point& point) { return point.address != address; });
     return changes;
   }
 
@@ -122,6 +124,33 @@ TEST_F(SchemePointsTest, AnEventIsOnUntilATableCoversItAndATestNeverIs) {
   view.status.time += 1ms;
   add_table(1);
   EXPECT_FALSE(std::get<bool>(find_point(200'002).value));
+}
+
+TEST_F(SchemePointsTest, AnEventThatIsCoveredBeforeItIsKnownIsSentOnce) {
+  constexpr ObjectAddress address = 200'002;
+  view.status.time += 100s;
+  add_table(1);
+  EXPECT_THAT(take_changes(address), IsEmpty());
+  history->insert_event(std::make_shared<StoredEvent>(StoredEvent{{{2, 1}, start_time - 5s}}));
+  history->insert_event(std::make_shared<StoredEvent>(StoredEvent{{{2, 2}, start_time + 5s}}));
+  const std::vector<Point> changes = take_changes(address);
+  EXPECT_THAT(changes, ElementsAre(Point{address, true, Quality::good, start_time + 5s},
+                                   Point{address, false, Quality::good, view.status.time}));
+  history->events.back() =
+      std::make_shared<StoredEvent>(StoredEvent{{{2, 7}, start_time + 5001ms}});
+  EXPECT_THAT(take_changes(address), IsEmpty());
+}
+
+TEST_F(SchemePointsTest, ASecondEventWhileThePointIsOnIsAnotherChange) {
+  constexpr ObjectAddress address = 200'002;
+  for (std::uint32_t sequence = 1; sequence <= 2; ++sequence) {
+    view.status.time += 1s;
+    const EventRecord event{{2, sequence}, view.status.time};
+    view.tracked_events[event.id] = std::make_shared<TrackedEvent>(TrackedEvent{event});
+    const std::vector<Point> changes = take_changes(address);
+    ASSERT_EQ(changes.size(), sequence);
+    EXPECT_EQ(changes.back(), (Point{address, true, Quality::good, event.detected_at}));
+  }
 }
 
 TEST_F(SchemePointsTest, AShedFeederHasTheTimeOfItsLatestRealTrip) {

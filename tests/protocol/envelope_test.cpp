@@ -185,7 +185,9 @@ TEST(Envelope, LargestMessagesFitOneDatagram) {
   EventRecord corrected = event;
   corrected.origin = {60'000, 255, Signature{}};
   corrected.clock_correction = time.time_since_epoch();
-  const TripRecord trip{UINT32_MAX, event.id, table.version, {}, {}, time, 1.5F};
+  const TripRecord trip{
+      UINT32_MAX,          event.id, table.version, {}, {}, time, 1.5F, EarlierPosition::closed,
+      TripEvidence::pickup};
   const PointSample sample{{PointKind::feeder, UINT32_MAX}, 1.5F, true, true, time};
   Heartbeat heartbeat{time, 1h, table, time, table};
   heartbeat.drop_counts.fill(UINT32_MAX);
@@ -212,6 +214,12 @@ TEST(Envelope, LargestMessagesFitOneDatagram) {
            Confirmation{{Confirmation::max_event_count, corrected},
                         {Confirmation::max_trip_count, trip},
                         time},
+           Confirmation{
+               {},
+               {},
+               time,
+               {Selection{
+                   corrected, table.version, table, {Selection::max_feeder_count, {UINT32_MAX}}}}},
            Telemetry{{36, sample}}, PeerPacket{Bytes(PeerPacket::max_payload_size)},
            fragments[1000], heartbeat, substation_heartbeat, exemption_heartbeat,
            PowerReadings{

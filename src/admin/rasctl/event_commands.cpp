@@ -64,21 +64,40 @@ struct TripArguments {
   std::string feeder;
 };
 
-void list_trips(Session& session, const TripArguments& arguments) {
-  const std::string path =
+Json fetch_feeder_records(Session& session, const std::string& path,
+                          const TripArguments& arguments) {
+  return session.get_connection().fetch_items(
       arguments.feeder.empty()
-          ? "/trips"
-          : fmt::format("/trips?feeder={}", session.resolve_feeder(arguments.feeder));
-  session.print_result(session.get_connection().fetch_items(path, arguments.limit), [&](const Json&
-                                                                                            items) {
-    TextTable table({"COMMANDED", "ID", "FEEDER", "EVENT", "CAUSE", "VERSION", "OUTCOME", "MW"});
+          ? path
+          : fmt::format("{}?feeder={}", path, session.resolve_feeder(arguments.feeder)),
+      arguments.limit);
+}
+
+void list_trips(Session& session, const TripArguments& arguments) {
+  session.print_result(fetch_feeder_records(session, "/trips", arguments), [](const Json& items) {
+    TextTable table(
+        {"COMMANDED", "ID", "FEEDER", "EVENT", "CAUSE", "VERSION", "OUTCOME", "MW", "EVIDENCE"});
     for (const Json& trip : items) {
       table.add_row({format_time(trip.at("commanded_at_us")), trip.at("feeder"),
                      trip.at("feeder_name"), trip.at("event_id"), trip.at("cause"),
-                     trip.at("version"), trip.at("outcome"), format_decimal(trip.at("load_mw"))});
+                     trip.at("version"), trip.at("outcome"), format_decimal(trip.at("load_mw")),
+                     trip.value("evidence", Json())});
     }
     table.print();
   });
+}
+
+void list_openings(Session& session, const TripArguments& arguments) {
+  session.print_result(
+      fetch_feeder_records(session, "/openings", arguments), [](const Json& items) {
+        TextTable table({"FIRST SEEN OPEN", "ID", "FEEDER", "CAUSE", "OBSERVED", "MW"});
+        for (const Json& opening : items) {
+          table.add_row({format_time(opening.at("opened_at_us")), opening.at("feeder"),
+                         opening.at("feeder_name"), opening.at("cause"), opening.at("is_observed"),
+                         format_decimal(opening.at("load_mw"))});
+        }
+        table.print();
+      });
 }
 
 }  // namespace
@@ -89,7 +108,11 @@ void print_event_report(const Json& event, bool lists_all) {
   totals.add_row({is_test ? "Functional test" : "Event", event.at("event_id")});
   totals.add_row({"Contingency", event.at("contingency_name")});
   totals.add_row({"Detected", format_time(event.at("detected_at_us"))});
-  totals.add_row({"Version", event.at("version")});
+  totals.add_row({event.value("is_version_stated", true) ? "Version" : "Version (derived)",
+                  event.at("version")});
+  for (const Json& alias : event.value("aliases", Json::array())) {
+    totals.add_row({"Also reported as", alias});
+  }
   totals.add_row({"Held (ms)", format_decimal(event.at("hold_ms"))});
   totals.add_row({"Last command (ms)", format_decimal(event.at("latency_ms"))});
   totals.add_row({"Targets", event.at("target_count")});
@@ -146,10 +169,13 @@ void add_event_commands(CLI::App& app, Session& session) {
       ->required();
   add_output_option(sequence, sequence_arguments.output_file);
   add_list_command(group, "episodes", "List the episodes", session, list_episodes);
-  auto [trips, trip_arguments] =
-      add_command(group, "trips", "List the stored trips", session, list_trips);
-  add_limit_option(trips, trip_arguments.limit);
-  trips.add_option("--feeder", trip_arguments.feeder, "Only this feeder's");
+  const auto add_feeder_list = [&](const char* name, const char* description, auto list_records) {
+    auto [command, arguments] = add_command(group, name, description, session, list_records);
+    add_limit_option(command, arguments.limit);
+    command.add_option("--feeder", arguments.feeder, "Only this feeder's");
+  };
+  add_feeder_list("trips", "List the stored trips", list_trips);
+  add_feeder_list("openings", "List the openings with no known command", list_openings);
 }
 
 }  // namespace ras::rasctl

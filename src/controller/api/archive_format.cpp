@@ -3,6 +3,7 @@
 #include "controller/api/event_report.hpp"
 #include "controller/api/historical_names.hpp"
 #include "controller/api/json_values.hpp"
+#include "controller/api/statement_documents.hpp"
 #include "grid/grid_file.hpp"
 
 namespace ras::api {
@@ -36,7 +37,9 @@ std::string format_archive(const ExpiredRecords& records, const History& history
   };
   const ControllerView view = make_event_view(records.events, history);
   for (const EventPointer& event : records.events) {
-    add_line("event", convert_event(history, summarize_event(view, event->record.id).value()));
+    Json document = convert_event(history, summarize_event(view, event->record.id).value());
+    document.update(convert_statements(event.get()));
+    add_line("event", std::move(document));
     if (!event->record.id.is_test) {
       std::ranges::for_each(event->trips, add_trip);
     }
@@ -46,6 +49,9 @@ std::string format_archive(const ExpiredRecords& records, const History& history
   }
   for (const TripRecord& trip : records.other_trips) {
     add_trip({trip});
+  }
+  for (const StoredOpening& opening : records.uncommanded_openings) {
+    add_line("opening", convert_uncommanded_opening(history, opening));
   }
   for (const auto& action : records.actions) {
     add_line("action", convert_action(*action));

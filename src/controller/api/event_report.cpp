@@ -4,6 +4,7 @@
 #include "base/time_format.hpp"
 #include "controller/api/historical_names.hpp"
 #include "controller/api/json_values.hpp"
+#include "controller/api/statement_documents.hpp"
 #include "controller/state/feeder_set.hpp"
 
 namespace ras::api {
@@ -115,6 +116,7 @@ Json convert_event_totals(const History& history, const EventSummary& event) {
         get_contingency_name(history, event.record.id.contingency, event.record.detected_at)},
        {"is_acknowledged", event.is_acknowledged},
        {"version", convert_optional(find_used_version(event))},
+       {"is_version_stated", event.is_version_stated},
        {"entry_mw", event.is_acknowledged ? Json(round_mw(event.entry.load_mw)) : Json()},
        {"tripped_mw", round_mw(tripped_mw)},
        {"withheld_mw", round_mw(event.entry.withheld_mw)},
@@ -128,6 +130,7 @@ Json convert_event_totals(const History& history, const EventSummary& event) {
 
 Json convert_event(const History& history, const EventSummary& event) {
   Json document = convert_event_totals(history, event);
+  document.update(convert_statements(history.find_event(event.record.id).get()));
   Json& targets = document["targets"] = Json::array();
   for (const TargetTimeline& target : event.targets) {
     Json& item = targets.emplace_back();
@@ -206,6 +209,17 @@ Json convert_openings(const History& history, std::span<const EventPointer> epis
     openings.push_back({{"cause", to_string(cause)},
                         {"feeders", opened.first},
                         {"load_mw", round_mw(opened.second)}});
+  }
+  std::vector<FeederId> unexplained_feeders;
+  double unexplained_mw = 0;
+  for (const UncommandedOpening& opening : list_unexplained_openings(history, episode)) {
+    unexplained_feeders = unite_feeders(unexplained_feeders, {&opening.feeder, 1});
+    unexplained_mw += opening.load_mw;
+  }
+  if (!unexplained_feeders.empty()) {
+    openings.push_back({{"cause", unknown_cause_name},
+                        {"feeders", unexplained_feeders},
+                        {"load_mw", round_mw(unexplained_mw)}});
   }
   return openings;
 }

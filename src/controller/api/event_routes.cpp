@@ -6,6 +6,7 @@
 #include "controller/api/json_values.hpp"
 #include "controller/api/pagination.hpp"
 #include "controller/api/routes.hpp"
+#include "controller/api/statement_documents.hpp"
 
 namespace ras::api {
 namespace {
@@ -29,6 +30,9 @@ EventSummary get_requested_event(const Request& request) {
     request.get_history();
   }
   auto summary = summarize_event(*request.view, *event);
+  if (const EventPointer aliased = summary ? nullptr : request.view->history->find_alias(*event)) {
+    summary = summarize_event(*request.view, aliased->record.id);
+  }
   if (!summary) {
     throw HttpError(http_status::not_found, "event {} is unknown", request.path_parameter);
   }
@@ -100,6 +104,19 @@ Reply list_underfrequency_records(Context& /*context*/, const Request& request) 
                 {"feeders", shed.feeders},
                 {"load_mw", round_mw(shed.load_mw)}};
   });
+}
+
+Reply list_uncommanded_openings(Context& context, const Request& request) {
+  const History& history = request.get_history();
+  const auto feeder = request.find_query_integer("feeder", 0, context.grid.feeders.size() - 1);
+  Paginator<StoredOpening> paginator(request);
+  for (const StoredOpening& stored : *history.uncommanded_openings) {
+    if (!feeder || stored.opening.feeder == *feeder) {
+      paginator.add_item(make_sort_key(stored.opening.opened_at, stored.opening.feeder), stored);
+    }
+  }
+  return paginator.make_page(
+      [&](const StoredOpening& stored) { return convert_uncommanded_opening(history, stored); });
 }
 
 Reply list_trips(Context& context, const Request& request) {

@@ -51,16 +51,26 @@ void clear_armed_amounts(Json& entry) {
   entry["feeder_count"] = 0;
 }
 
+std::string_view get_position_name(EarlierPosition position) {
+  constexpr std::array<std::string_view, 3> names = {"unknown", "closed", "open"};
+  return names.at(static_cast<std::size_t>(position));
+}
+
 Json convert_trip(const StoredTrip& stored) {
+  constexpr std::array<std::string_view, 3> evidence_names = {"command", "pickup", "order"};
   const TripRecord& trip = stored.trip;
-  return {{"feeder", trip.feeder},
-          {"event_id", trip.event ? Json(to_string(*trip.event)) : Json()},
-          {"version", trip.version},
-          {"cause", to_string(trip.cause)},
-          {"outcome", trip.outcome == TripOutcome::tripped ? "tripped" : "breaker_failed"},
-          {"commanded_at_us", to_microseconds(trip.commanded_at)},
-          {"load_mw", round_mw(trip.load_mw)},
-          {"is_inferred", stored.is_inferred}};
+  return {
+      {"feeder", trip.feeder},
+      {"event_id", trip.event ? Json(to_string(*trip.event)) : Json()},
+      {"version", trip.version},
+      {"cause", to_string(trip.cause)},
+      {"outcome", trip.outcome == TripOutcome::tripped ? "tripped" : "breaker_failed"},
+      {"commanded_at_us", to_microseconds(trip.commanded_at)},
+      {"load_mw", round_mw(trip.load_mw)},
+      {"earlier_position", get_position_name(trip.earlier_position)},
+      {"evidence", stored.is_inferred ? "telemetry"
+                                      : evidence_names.at(static_cast<std::size_t>(trip.evidence))},
+      {"is_inferred", stored.is_inferred || trip.evidence != TripEvidence::command}};
 }
 
 Json convert_field_command(const OperatorAction& action) {

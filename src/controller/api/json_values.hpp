@@ -31,6 +31,8 @@ Json convert_entry_amounts(const ContingencyDetails& details);
 /// Rewrites the amounts of an entry whose loss would shed nothing.
 void clear_armed_amounts(Json& entry);
 
+inline constexpr std::string_view unknown_cause_name = "cause_unknown";
+std::string_view get_position_name(EarlierPosition position);
 Json convert_trip(const StoredTrip& stored);
 /// Null for an action that does not act on the field.
 Json convert_field_command(const OperatorAction& action);

@@ -52,6 +52,7 @@ std::span<const Route> get_routes() {
       {"GET", "/events/{event_id}", viewer, get_event},
       {"GET", "/events/{event_id}/sequence.csv", viewer, get_event_sequence},
       {"GET", "/underfrequency-sheds", viewer, list_underfrequency_records, {"limit", "cursor"}},
+      {"GET", "/openings", viewer, list_uncommanded_openings, {"limit", "cursor", "feeder"}},
       {"GET", "/trips", viewer, list_trips, {"limit", "cursor", "feeder"}},
   };
   return routes;

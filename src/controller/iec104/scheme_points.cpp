@@ -105,7 +105,7 @@ std::vector<Point> SchemePoints::list_points(const ControllerView& view) {
   append_alarms(view, addresses::first_controller_alarm, "", alarm_names::all, points);
   append_alarms(view, addresses::first_arming_alarm, "", arming_alarm_names, points);
   append_alarms(view, addresses::first_field_alarm, "node_", field_alarm_names, points);
-  append_events(view, table, points);
+  event_points_.append_points(view, table, get_history_quality(view), points);
   append_protection(view, points);
   feeder_points_.append_points(view, get_history_quality(view), points);
   return points;
@@ -149,21 +149,10 @@ std::vector<Point> SchemePoints::list_measurements(const ControllerView& view,
   return points;
 }
 
-void SchemePoints::append_events(const ControllerView& view, const TablePointer& table,
-                                 std::vector<Point>& points) const {
-  const std::size_t first_index = points.size();
-  for (ContingencyId index = 0; index < grid_->contingencies.size(); ++index) {
-    points.push_back({addresses::first_contingency_event + index, false,
-                      get_flag_quality(view, false), view.status.time});
-  }
-  for (const auto& [id, event] : view.tracked_events) {
-    const bool is_closed = table && is_covered(table->image.id, event->record);
-    if (!id.is_test && !is_closed && id.contingency < grid_->contingencies.size()) {
-      points[first_index + id.contingency].value = true;
-      points[first_index + id.contingency].quality = Quality::good;
-      points[first_index + id.contingency].time = event->record.detected_at;
-    }
-  }
+std::vector<Point> SchemePoints::take_changes() {
+  std::vector<Point> changes = event_points_.take_changes();
+  std::ranges::copy(feeder_points_.take_changes(), std::back_inserter(changes));
+  return changes;
 }
 
 void SchemePoints::append_protection(const ControllerView& view, std::vector<Point>& points) const {

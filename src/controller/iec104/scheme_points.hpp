@@ -2,6 +2,7 @@
 
 #include "arming/reporting/arming_matrix.hpp"
 #include "controller/controller_view.hpp"
+#include "controller/iec104/event_points.hpp"
 #include "controller/iec104/feeder_points.hpp"
 
 namespace ras::iec104 {
@@ -34,13 +35,11 @@ class SchemePoints {
   /// Returns every point of the model in force, in one order. A point's time is that of its trip,
   /// event, alarm or table, and otherwise the view's.
   std::vector<Point> list_points(const ControllerView& view);
-  /// The feeders' changes up to the last call of list_points.
-  std::vector<Point> take_changes() { return feeder_points_.take_changes(); }
+  /// The events' and the feeders' changes up to the last call of list_points.
+  std::vector<Point> take_changes();
 
  private:
   std::vector<Point> list_measurements(const ControllerView& view, const TablePointer& table);
-  void append_events(const ControllerView& view, const TablePointer& table,
-                     std::vector<Point>& points) const;
   void append_protection(const ControllerView& view, std::vector<Point>& points) const;
 
   std::shared_ptr<const GridModel> grid_;
@@ -50,6 +49,7 @@ class SchemePoints {
   ArmingMatrix matrix_;
   std::vector<ContingencyId> inactive_contingencies_;
   std::vector<Point> measurements_;
+  EventPoints event_points_{addresses::first_contingency_event};
   FeederPoints feeder_points_{addresses::first_feeder_shed};
 };
 

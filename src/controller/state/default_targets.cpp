@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "arming/local_default/default_entry.hpp"
+#include "controller/state/statements.hpp"
 #include "scheme/protocol/balance_step.hpp"
 
 namespace ras {
@@ -95,6 +96,13 @@ PrefixEntry predict_default_targets(const LocalDefault& local_default,
   }
   entry.feeders = get_default_entry(remove_stack_gaps(local_default, gaps),
                                     std::span(losses).last(1), feeder_kw, state);
+  if (const EventPointer stored = history.find_loss(event)) {
+    const GridModel& model = *history.models.back()->grid;
+    std::erase_if(entry.feeders, [&](FeederId feeder) {
+      return feeder < model.feeders.size() &&
+             is_default_target_refuted(*stored, model.get_feeder_substation(feeder), feeder);
+    });
+  }
   for (const FeederId feeder : entry.feeders) {
     entry.load_mw += feeder_kw[feeder] / 1000.0;
   }

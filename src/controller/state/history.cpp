@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "controller/state/statements.hpp"
 #include "scheme/protocol/event_time.hpp"
 #include "scheme/protocol/timing.hpp"
 
@@ -57,6 +58,13 @@ EventPointer History::find_event(const EventId& event) const {
     return nullptr;
   }
   return find_last(events, [&](const StoredEvent& stored) { return stored.record.id == event; });
+}
+
+EventPointer History::find_alias(const EventId& alias) const {
+  return find_last(events, [&](const StoredEvent& stored) {
+    return std::ranges::any_of(
+        stored.reports, [&](const StoredReport& report) { return report.record.id == alias; });
+  });
 }
 
 EventPointer History::find_loss(const EventRecord& report) const {
@@ -118,6 +126,11 @@ Version History::get_newest_version() const {
 }
 
 TablePointer History::find_default_table(const EventRecord& report) const {
+  if (const EventPointer stored = find_loss(report)) {
+    if (const auto stated = find_stated_default(*stored)) {
+      return find_table(*stated);
+    }
+  }
   if (report.table.version == default_version && report.table != TableId{}) {
     return find_table(report.table);
   }

@@ -44,19 +44,25 @@ struct History {
   FormatLevel format_level = FormatLevel::level_0;
   /// Of the HoldUpgrade in force.
   std::optional<Attribution> upgrade_hold;
+  /// In the order of UncommandedOpening::opened_at, and then of the feeders.
+  std::shared_ptr<const std::vector<StoredOpening>> uncommanded_openings =
+      std::make_shared<const std::vector<StoredOpening>>();
 
   /// Returns the event's index in events.
   std::size_t insert_event(EventPointer event);
 
   // Each of these returns null if nothing matches.
   EventPointer find_event(const EventId& event) const;
+  /// The latest event of which a detector has given a report that ID.
+  EventPointer find_alias(const EventId& alias) const;
   /// The event of the report's loss, whatever its sequence, or that of its test.
   EventPointer find_loss(const EventRecord& report) const;
   TablePointer find_table(const TableId& table) const;
   /// Version 0 is the current local default.
   TablePointer find_version(Version version) const;
   TablePointer find_newest_table() const;
-  /// The local default that the report names. If it names none, the one in force at its detection.
+  /// The local default that the substations have stated for the report's loss, or else that the
+  /// report names. If it names none, the one in force at its detection.
   TablePointer find_default_table(const EventRecord& report) const;
   /// The newest table whose activation time has passed. It may have outlived timing::table_life.
   TablePointer find_active_table(TimePoint now) const;
@@ -83,7 +89,8 @@ struct History {
   std::vector<std::vector<EventPointer>> get_episodes(std::size_t max_count = SIZE_MAX) const;
 
   RAS_FIELDS(events, other_trips, tables, default_table, settings, actions, models, ended_sessions,
-             id, silences, expired_models, episode_timing, format_level, upgrade_hold)
+             id, silences, expired_models, episode_timing, format_level, upgrade_hold,
+             uncommanded_openings)
 };
 
 }  // namespace ras

@@ -127,6 +127,9 @@ FormatLevel get_required_format_level(const LogCommand& command) {
   if (const auto* const commit = std::get_if<CommitTable>(&command)) {
     return commit->table.image.header.format_level;
   }
+  if (const auto* const records = std::get_if<RecordTrips>(&command)) {
+    return records->statements.empty() ? FormatLevel::level_0 : FormatLevel::level_1;
+  }
   // The alternatives that follow these need level_1.
   return command.index() <= LogCommand(RaiseFormatLevel{}).index() ? FormatLevel::level_0
                                                                    : FormatLevel::level_1;

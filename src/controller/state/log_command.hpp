@@ -14,7 +14,7 @@ struct CommitTable {
   std::uint64_t history_id = 0;
   /// The detectors that the leader does not hear.
   std::vector<std::uint32_t> silent_detectors;
-  /// Becomes History::episode_timing. Absent from an earlier build: the configured one applies.
+  /// Becomes History::episode_timing. Absent in a log of release 0.1.
   std::optional<EpisodeTiming> episode_timing;
 
   RAS_FIELDS(table, history_id, silent_detectors, episode_timing)
@@ -27,12 +27,14 @@ struct RecordTrips {
   std::vector<StoredTrip> trips;
   /// Among events: see StoredEvent::is_unverified.
   std::vector<EventId> unverified_events;
-  /// The leader's time. Absent for inferred trips, and in a log of release 0.1.
+  /// The leader's time. Absent with open_targets, and in a log of release 0.1.
   std::optional<TimePoint> proposed_at;
   /// Added to StoredEvent::open_targets.
   std::map<EventId, std::vector<FeederId>> open_targets;
+  /// From format level 1. One whose loss is neither stored nor in events is ignored.
+  std::vector<NodeStatement> statements;
 
-  RAS_FIELDS(events, trips, unverified_events, proposed_at, open_targets)
+  RAS_FIELDS(events, trips, unverified_events, proposed_at, open_targets, statements)
 };
 
 /// Feeders to open on the controllers' initiative: a make-up or a manual shed.

@@ -2,6 +2,7 @@
 
 #include "controller/state/default_targets.hpp"
 #include "controller/state/feeder_set.hpp"
+#include "controller/state/statements.hpp"
 #include "scheme/protocol/handover.hpp"
 #include "scheme/table/entry.hpp"
 
@@ -75,7 +76,12 @@ void assign_episode(StoredEvent& event, const StoredEvent* previous, const Event
                     const EventPrefix& prefix, const History& history,
                     DecodedTableCache& decoded_tables) {
   event.episode = event.record.id;
-  event.entry = compute_event_targets(log, prefix, history, decoded_tables);
+  // The field can hold a local default that this history lacks, as after a restore from a backup.
+  const bool is_default_unknown =
+      history.format_level >= FormatLevel::level_1 && prefix.table.version == default_version &&
+      event.record.table == TableId{} && !event.record.id.is_test && !find_stated_default(event);
+  event.entry = is_default_unknown ? PrefixEntry{prefix.table, false}
+                                   : compute_event_targets(log, prefix, history, decoded_tables);
   event.deferred_mw = 0;
   if (event.entry.is_known && prefix.table.version != default_version) {
     const auto table = decoded_tables.get_table(*history.find_table(prefix.table));

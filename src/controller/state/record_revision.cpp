@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "controller/state/statements.hpp"
+
 namespace ras {
 namespace {
 
@@ -9,7 +11,8 @@ namespace {
 constexpr Version provisional_version_count = 4;
 
 bool is_final(const StoredEvent& event, const History& history) {
-  return history.get_newest_version() >= event.stored_at_version + provisional_version_count;
+  return history.format_level == FormatLevel::level_0 &&
+         history.get_newest_version() >= event.stored_at_version + provisional_version_count;
 }
 
 /// Whether a substation that hears both reports computes its entry from report.
@@ -29,6 +32,10 @@ bool is_contradicted(const StoredEvent& event) {
 
 bool may_replace_report(const StoredEvent& stored, const EventRecord& report,
                         const History& history) {
+  if (!is_contradicted(stored) && is_report_used(stored, stored.record) &&
+      !is_report_used(stored, report)) {
+    return false;
+  }
   // A log of release 0.1 is replayed as that release applied it.
   if (report.stored_episode_start != TimePoint{} ||
       (is_contradicted(stored) && report.table.version == stored.used_version)) {
@@ -47,6 +54,11 @@ bool may_replace_report(const StoredEvent& stored, const EventRecord& report,
 bool may_replace_entry(const StoredEvent& stored, const StoredEvent& revised, bool is_episode_kept,
                        const History& history) {
   const PrefixEntry& entry = stored.entry;
+  // The substations have used a table other than the entry's.
+  if (revised.entry.table != entry.table && history.format_level >= FormatLevel::level_1 &&
+      revised.entry.table.version == stored.used_version) {
+    return true;
+  }
   if (!revised.entry.is_known && !entry.feeders.empty()) {
     return false;
   }

@@ -1,16 +1,16 @@
 #pragma once
 
-// When a committed event may still change.
+// When the derived part of a committed event changes: its chosen report, its episode and its entry.
 //
-// The reports and trips of overlapping events arrive in any order, so a record is provisional for a
-// few versions after its commit. Then it is final, unless its own trips contradict it. What its
-// trips confirm never changes.
+// They follow the statements, in whatever order those arrive, and never depart from what the
+// substations have stated. Below format level 1 there are no selections, and a record is instead
+// final a few versions after its commit, unless its own trips contradict it.
 
 #include "controller/state/history.hpp"
 
 namespace ras {
 
-/// Whether the newest version that the event's trips name is not that of its entry.
+/// Whether the newest version that the substations have stated is not that of its entry.
 bool is_contradicted(const StoredEvent& event);
 
 /// Whether another report of the event's loss may replace the stored one.

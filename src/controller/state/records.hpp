@@ -32,11 +32,45 @@ struct OperatorAction {
 
 struct StoredTrip {
   TripRecord trip;
-  /// Telemetry showed the target open and no confirmation came. commanded_at is then the event's
-  /// detection time, and load_mw the table's. A confirmation replaces the record.
+  /// Only in records of releases up to 0.2: telemetry showed the target open and no confirmation
+  /// came. commanded_at is then the event's detection time, and load_mw the table's.
   bool is_inferred = false;
 
   RAS_FIELDS(trip, is_inferred)
+};
+
+struct NodeStatement {
+  NodeId node;
+  Statement statement;
+
+  RAS_FIELDS(node, statement)
+};
+
+/// With the ID that its detector gave it, which is an alias of the event's.
+struct StoredReport {
+  std::uint32_t detector = 0;
+  EventRecord record;
+
+  RAS_FIELDS(detector, record)
+};
+
+/// The selections of the substations that acted on one report with one table.
+struct SelectionGroup {
+  /// Its feeders are in ascending order.
+  Selection selection;
+  /// In ascending order.
+  std::vector<SubstationId> substations;
+
+  RAS_FIELDS(selection, substations)
+};
+
+struct StoredOpening {
+  UncommandedOpening opening;
+  /// Of the order for which a trip with TripEvidence::order is stored; absent if the cause is
+  /// unknown.
+  std::optional<TripCause> cause;
+
+  RAS_FIELDS(opening, cause)
 };
 
 /// The targets of an episode's events, up to and including one.
@@ -74,6 +108,9 @@ struct CarriedEvent {
 };
 
 /// An episode is a run of events that are open against one version, and use it.
+///
+/// reports, selections and trips are the nodes' statements, and only grow. record is one of the
+/// reports. The episode, the entry and the carried events are derived from the statements.
 struct StoredEvent {
   EventRecord record;
   /// The first event of the episode. A test event is its own.
@@ -97,12 +134,14 @@ struct StoredEvent {
   double carried_mw = 0;
   /// It was stored on the word of one substation, and so causes no make-up or reclose of its entry.
   bool is_unverified = false;
-  /// The newest that a confirmed trip of a table or the local default names.
+  /// See find_stated_version.
   std::optional<Version> used_version;
   /// Reported as tripped on the evidence of telemetry alone; in ascending order.
   std::vector<FeederId> open_targets;
   /// The newest version at the event's first commit.
   Version stored_at_version = default_version;
+  std::vector<StoredReport> reports;
+  std::vector<SelectionGroup> selections;
 
   TimePoint get_comparable_time() const {
     return precedes_time_step ? TimePoint{} : record.detected_at;
@@ -110,7 +149,7 @@ struct StoredEvent {
   RAS_FIELDS(record, episode, entry, trips, excluded_feeders, makeup_feeders, is_makeup_sufficient,
              removed_field, removed_field, carried_events, deferred_mw, precedes_time_step,
              carried_feeders, carried_mw, is_unverified, used_version, open_targets,
-             stored_at_version)
+             stored_at_version, reports, selections)
 };
 
 /// A run of versions at whose commit a detector was not heard. On its return it can report events

@@ -1,7 +1,6 @@
 #include "controller/state/released_episode.hpp"
 
 #include "controller/state/feeder_set.hpp"
-#include "scheme/protocol/timing.hpp"
 #include "scheme/table/entry.hpp"
 
 namespace ras {
@@ -21,7 +20,7 @@ std::vector<EventRecord> list_prefix(const History& history, const EventId& even
 bool uses_default(std::span<const EventRecord> prefix, const ComputedTable* table) {
   const TableId& id = prefix.front().table;
   return id.version == default_version ||
-         prefix.back().detected_at > id.snapshot_time + timing::table_life ||
+         prefix.back().detected_at > id.snapshot_time + first_release_timing.table_life ||
          (table != nullptr && std::ranges::any_of(prefix, [&](const EventRecord& event) {
             return get_contingency_state(table->table.common, event.id.contingency) ==
                    ContingencyState::out_of_service;

@@ -4,6 +4,7 @@
 
 #include "controller/state/feeder_set.hpp"
 #include "controller/state/model_history.hpp"
+#include "controller/state/released_episode.hpp"
 
 namespace ras {
 
@@ -24,7 +25,8 @@ StateChanges ReplicatedState::apply_command(const LogCommand& command) {
   std::visit([&](const auto& alternative) { apply(alternative, changes); }, command);
   // Pruning walks the whole history, so it runs with each table and not with each batch of trips.
   if (!std::holds_alternative<RecordTrips>(command) ||
-      history_.other_trips->size() > 2 * limits_.other_trip_count) {
+      std::max(history_.other_trips->size(), history_.uncommanded_openings->size()) >
+          2 * limits_.other_trip_count) {
     changes.expired_records = apply_retention(history_, limits_);
   }
   if (history_.models.size() > 1) {
@@ -51,7 +53,7 @@ void ReplicatedState::apply(const CommitTable& command, StateChanges& changes) {
   } else {
     history_.tables[id] = changes.table;
     history_.id = history_.id != 0 ? history_.id : command.history_id;
-    history_.episode_timing = command.episode_timing.value_or(EpisodeTiming{});
+    history_.episode_timing = command.episode_timing.value_or(first_release_timing);
     record_silences(history_, command.silent_detectors);
     if (previous && id.snapshot_time <
                         previous->image.id.snapshot_time - history_.episode_timing.table_period) {
@@ -61,6 +63,7 @@ void ReplicatedState::apply(const CommitTable& command, StateChanges& changes) {
     mark_events_before_step(id.snapshot_time + 2 * history_.episode_timing.table_life);
     if (previous) {
       revise_contradicted_versions(previous->image.id.snapshot_time);
+      adopt_used_reports(previous->image.id.snapshot_time, changes);
     }
   }
 }

@@ -96,6 +96,8 @@ class ReplicatedState {
   std::optional<CommandResult> find_result(std::string_view request_id) const;
   /// Whether storing the confirmed trip would change nothing.
   bool has_trip(const TripRecord& trip) const;
+  /// Likewise for a statement.
+  bool has_statement(const NodeStatement& stated) const;
 
  private:
   void apply(const CommitTable& command, StateChanges& changes);
@@ -112,6 +114,14 @@ class ReplicatedState {
 
   /// Returns the event's ID in the history.
   EventId store_event(EventRecord record, bool is_unverified, StateChanges& changes);
+  /// Makes record that of known, or of a new event if known is null. Returns its ID.
+  EventId insert_record(const EventRecord& record, const EventPointer& known, bool is_unverified,
+                        StateChanges& changes);
+  /// Stores the reports and selections among statements.
+  void store_event_statements(std::span<const NodeStatement> statements, StateChanges& changes);
+  void store_openings(std::span<const NodeStatement> statements, StateChanges& changes);
+  /// Gives the covered events since detected_from the report on which the substations have acted.
+  void adopt_used_reports(TimePoint detected_from, StateChanges& changes);
   /// Recomputes the episodes and entries that a change of the events at the time can affect.
   void assign_episodes(TimePoint changed_at, bool is_unverified);
   /// Recomputes the entries that depend on the version of the event's trips.

@@ -8,6 +8,7 @@
 #include "controller/state/record_revision.hpp"
 #include "controller/state/released_episode.hpp"
 #include "controller/state/replicated_state.hpp"
+#include "controller/state/statements.hpp"
 
 namespace ras {
 namespace {
@@ -39,10 +40,6 @@ bool is_redundant(const std::vector<StoredTrip>& trips, const StoredTrip& added)
          });
 }
 
-bool is_version_evidence(const StoredTrip& stored) {
-  return !stored.is_inferred && stored.trip.cause != TripCause::makeup;
-}
-
 bool contains_trip(const std::vector<TripRecord>& trips, const TripRecord& trip) {
   return std::ranges::binary_search(trips, get_trip_key(trip), {}, get_trip_key);
 }
@@ -62,7 +59,7 @@ bool is_prefix_continued(const StoredEvent& previous, const EventPrefix& prefix,
 }
 
 /// Adds the event's report to log. An earlier event that was never stored can have chosen its
-/// version. So if no trip names the derived version, the report names the one that the trips used.
+/// version. So if no substation has used the derived version, the report names the stated one.
 /// That waits until a table covers the event, since the first trips to arrive may be the exception.
 void add_stored_report(const StoredEvent& event, const History& history, EventLog& log) {
   log.replace_report(event.record);
@@ -75,13 +72,9 @@ void add_stored_report(const StoredEvent& event, const History& history, EventLo
       !is_covered(newest->image.id, event.record)) {
     return;
   }
-  const Version derived = log.choose_table(event.record).version;
-  const auto names_derived_version = [&](const StoredTrip& stored) {
-    return is_version_evidence(stored) && stored.trip.version == derived;
-  };
   EventRecord report = event.record;
   report.table = used->image.id;
-  if (std::ranges::none_of(event.trips, names_derived_version) &&
+  if (!is_version_stated(event, log.choose_table(event.record).version) &&
       log.choose_table(report) == report.table) {
     log.replace_report(report);
   }
@@ -169,6 +162,7 @@ void ReplicatedState::apply(const RecordTrips& command, StateChanges& changes) {
       replace_event(std::move(event));
     }
   }
+  store_event_statements(command.statements, changes);
   for (TripRecord trip : changes.trips) {
     if (!trip.event || !trip.event->is_test) {
       // A journal can deliver a trip that a fast clock has dated.
@@ -177,6 +171,7 @@ void ReplicatedState::apply(const RecordTrips& command, StateChanges& changes) {
       has_new_disturbance |= is_frequency_cause(trip.cause);
     }
   }
+  store_openings(command.statements, changes);
   if (has_new_disturbance && command.proposed_at) {
     cancel_restorations(*command.proposed_at);
   }
@@ -194,6 +189,11 @@ EventId ReplicatedState::store_event(EventRecord record, bool is_unverified,
   if (known && (known->record == record || !may_replace_report(*known, record, history_))) {
     return record.id;
   }
+  return insert_record(record, known, is_unverified, changes);
+}
+
+EventId ReplicatedState::insert_record(const EventRecord& record, const EventPointer& known,
+                                       bool is_unverified, StateChanges& changes) {
   StoredEvent event = known ? *known
                             : StoredEvent{.record = record,
                                           .episode = record.id,
@@ -299,6 +299,9 @@ void ReplicatedState::store_event_trips(const EventId& event, std::span<StoredTr
     changes.trips.push_back(added.trip);
   }
   updated.trips.insert(updated.trips.end(), unmerged, known->trips.end());
+  if (!updated.selections.empty()) {
+    updated.used_version = find_stated_version(updated);
+  }
   const bool has_new_version = updated.used_version != known->used_version &&
                                updated.used_version != known->entry.table.version;
   replace_event(std::move(updated));

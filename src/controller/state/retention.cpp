@@ -22,6 +22,18 @@ auto keep_last(Sequence& sequence, std::size_t count) {
   return removed;
 }
 
+/// As keep_last, for a list that other threads may be reading.
+template <typename Record>
+std::vector<Record> keep_last_shared(std::shared_ptr<const std::vector<Record>>& records,
+                                     std::size_t count) {
+  if (records->size() <= count) {
+    return {};
+  }
+  const auto kept = std::make_shared<std::vector<Record>>(*records);
+  records = kept;
+  return keep_last(*kept, count);
+}
+
 std::size_t get_size_bytes(const StoredTable& table) {
   std::size_t size = table.image.common.size() + table.details.size();
   for (const Bytes& zone : table.image.zones) {
@@ -176,7 +188,9 @@ std::vector<std::string_view> list_full_record_kinds(const History& history,
   for (const auto& [kind, is_kind_full] :
        {std::pair{"events", is_full(history.events.size(), limits.event_count) ||
                                 is_full(record_count, limits.feeder_record_count)},
-        {"trips", is_full(history.other_trips->size(), limits.other_trip_count)},
+        {"trips",
+         is_full(std::max(history.other_trips->size(), history.uncommanded_openings->size()),
+                 limits.other_trip_count)},
         {"settings", is_full(history.settings.size(), limits.settings_revision_count)},
         {"models", is_full(history.models.size() - 1, limits.model_revision_count)},
         {"actions", is_full(history.actions.size(), limits.action_count)}}) {
@@ -194,11 +208,9 @@ ExpiredRecords apply_retention(History& history, const RetentionLimits& limits) 
   expired.models = prune_models(history, limits);
   expired.settings = keep_last(history.settings, limits.settings_revision_count);
   expired.actions = keep_last(history.actions, limits.action_count);
-  if (history.other_trips->size() > limits.other_trip_count) {
-    auto trips = *history.other_trips;
-    expired.other_trips = keep_last(trips, limits.other_trip_count);
-    history.other_trips = std::make_shared<const std::vector<TripRecord>>(std::move(trips));
-  }
+  expired.other_trips = keep_last_shared(history.other_trips, limits.other_trip_count);
+  expired.uncommanded_openings =
+      keep_last_shared(history.uncommanded_openings, limits.other_trip_count);
   return expired;
 }
 

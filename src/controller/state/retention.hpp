@@ -35,12 +35,13 @@ struct ExpiredRecords {
   std::vector<std::shared_ptr<const OperatorAction>> actions;
   /// ModelRevision::grid is null after a snapshot.
   std::vector<ModelPointer> models;
+  std::vector<StoredOpening> uncommanded_openings;
 
   bool is_empty() const {
     return events.empty() && other_trips.empty() && settings.empty() && actions.empty() &&
-           models.empty();
+           models.empty() && uncommanded_openings.empty();
   }
-  RAS_FIELDS(events, other_trips, settings, actions, models)
+  RAS_FIELDS(events, other_trips, settings, actions, models, uncommanded_openings)
 };
 
 /// By the log index of the command.

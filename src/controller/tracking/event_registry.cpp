@@ -45,23 +45,16 @@ void EventRegistry::add_report(const EventRecord& report, TimePoint now) {
 }
 
 void EventRegistry::add_confirmed_report(const EventRecord& report, TimePoint now) {
-  const bool is_new = !find_known_id(report);
   add_report(report, now);
-  const auto known = events_.find(resolve_id(report));
-  if (known == events_.end() || report.id.is_test) {
-    return;
-  }
-  if (is_new) {
-    known->second.has_only_late_confirmations = now > report.detected_at + timing::event_life;
-  }
-  const EventPointer stored = context_.get_history().find_event(known->first);
+  const EventPointer stored = context_.get_history().find_loss(report);
   const auto is_substation_claim = [&](const Claim& claim) {
     return is_same_loss(claim.record, report) && *claim.witnesses.begin() != detector_witness;
   };
-  if ((stored && !stored->trips.empty()) || std::ranges::any_of(claims_, is_substation_claim)) {
-    known->second.has_only_late_confirmations = false;
-  }
-  if (known->second.has_only_late_confirmations) {
+  const KnownEvent* const known = find_loss(report);
+  if (!report.id.is_test && report.hold == Duration{} && known != nullptr &&
+      known->heard_at > report.detected_at + timing::event_life &&
+      (!stored || (stored->trips.empty() && stored->selections.empty())) &&
+      std::ranges::none_of(claims_, is_substation_claim)) {
     accept_report(report, log_.is_preferred(report), now);
   }
 }
@@ -292,14 +285,6 @@ bool EventRegistry::has_event_within(Duration duration, TimePoint now) const {
   return std::ranges::any_of(log_.get_events(), [&](const EventRecord& event) {
     return std::chrono::abs(now - event.detected_at) < duration;
   });
-}
-
-bool EventRegistry::has_event_between(TimePoint from, TimePoint to) const {
-  const auto known = log_.find_events_since(from);
-  const std::vector<EventPointer>& events = context_.get_history().events;
-  const auto stored = std::ranges::lower_bound(events, from, {}, &StoredEvent::get_comparable_time);
-  return (!known.empty() && known.front().detected_at < to) ||
-         (stored != events.end() && (*stored)->record.detected_at < to);
 }
 
 std::vector<TimePoint> EventRegistry::list_uncommitted_loss_times() const {

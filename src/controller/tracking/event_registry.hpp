@@ -27,17 +27,14 @@ class EventRegistry {
     std::uint32_t highest_sequence = 0;
     /// See StoredEvent::is_unverified.
     bool is_unverified = false;
-    /// Only detectors' confirmations after its expiry have named the loss, so nothing shows which
-    /// report the substations used.
-    bool has_only_late_confirmations = false;
   };
 
   explicit EventRegistry(const ControllerContext& context) : context_(context) {}
 
   /// From a detector, or one that a peer believes.
   void add_report(const EventRecord& report, TimePoint now);
-  /// From a detector's confirmation. Late ones arrive in any order, so their rank decides among
-  /// them, as it did at the substations.
+  /// From a detector's confirmation. No substation states an empty selection for a report without a
+  /// hold. So if the loss was first heard after its expiry, such a report counts by its rank.
   void add_confirmed_report(const EventRecord& report, TimePoint now);
   /// The report on which a substation acted. It counts however late it arrives, since this
   /// controller may have missed it.
@@ -72,8 +69,6 @@ class EventRegistry {
   std::uint64_t get_revision() const { return revision_; }
   /// Whether a real event was detected less than the duration ago.
   bool has_event_within(Duration duration, TimePoint now) const;
-  /// Whether a known or stored event was detected in the interval.
-  bool has_event_between(TimePoint from, TimePoint to) const;
   /// When the losses were detected that a report or a claim names, and that the history lacks.
   std::vector<TimePoint> list_uncommitted_loss_times() const;
   /// The events that one substation has claimed for a while and nothing corroborates.

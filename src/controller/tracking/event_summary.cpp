@@ -1,6 +1,7 @@
 #include "controller/tracking/event_summary.hpp"
 
 #include "controller/state/feeder_set.hpp"
+#include "controller/state/statements.hpp"
 
 namespace ras {
 namespace {
@@ -33,7 +34,7 @@ void add_stored_targets(std::span<const EventPointer> episode, const StoredEvent
                           ? TargetStatus::tripped
                           : TargetStatus::breaker_failed;
     }
-    if (std::ranges::binary_search(event.open_targets, feeder)) {
+    if (is_target_open(event, feeder)) {
       target.status = TargetStatus::tripped;
     }
   }
@@ -73,6 +74,19 @@ PrefixEntry get_confirmed_entry(std::span<const EventPointer> prefix) {
   return entry;
 }
 
+/// Until when an opening that names no event accompanies the episode.
+TimePoint find_episode_end(const History& history, std::span<const EventPointer> episode) {
+  constexpr Duration max_trip_delay = 30s;
+  const TimePoint last_detected_at = episode.back()->record.detected_at;
+  TimePoint ends_at = last_detected_at + max_trip_delay;
+  for (const EventPointer& event : history.events) {
+    if (!event->record.id.is_test && event->record.detected_at > last_detected_at) {
+      ends_at = std::min(ends_at, event->record.detected_at);
+    }
+  }
+  return ends_at;
+}
+
 }  // namespace
 
 std::map<FeederId, StoredTrip> collect_episode_trips(std::span<const EventPointer> episode) {
@@ -91,17 +105,10 @@ std::map<FeederId, StoredTrip> collect_episode_trips(std::span<const EventPointe
 
 std::vector<TripRecord> list_accompanying_trips(const History& history,
                                                 std::span<const EventPointer> episode) {
-  constexpr Duration max_trip_delay = 30s;
   if (episode.front()->record.id.is_test) {
     return {};
   }
-  const TimePoint last_detected_at = episode.back()->record.detected_at;
-  TimePoint ends_at = last_detected_at + max_trip_delay;
-  for (const EventPointer& event : history.events) {
-    if (!event->record.id.is_test && event->record.detected_at > last_detected_at) {
-      ends_at = std::min(ends_at, event->record.detected_at);
-    }
-  }
+  const TimePoint ends_at = find_episode_end(history, episode);
   std::vector<TripRecord> trips;
   std::ranges::copy_if(*history.other_trips, std::back_inserter(trips),
                        [&](const TripRecord& trip) {
@@ -110,6 +117,25 @@ std::vector<TripRecord> list_accompanying_trips(const History& history,
                                 trip.commanded_at < ends_at;
                        });
   return trips;
+}
+
+std::vector<UncommandedOpening> list_unexplained_openings(const History& history,
+                                                          std::span<const EventPointer> episode) {
+  const TimePoint starts_at = episode.front()->record.detected_at;
+  const TimePoint ends_at = find_episode_end(history, episode);
+  const auto trips = collect_episode_trips(episode);
+  std::vector<UncommandedOpening> openings;
+  for (const auto& [opening, cause] : *history.uncommanded_openings) {
+    const bool is_unconfirmed_target =
+        !opening.is_observed && opening.closed_at < ends_at && !trips.contains(opening.feeder) &&
+        std::ranges::binary_search(episode.back()->entry.feeders, opening.feeder) &&
+        std::ranges::count(openings, opening.feeder, &UncommandedOpening::feeder) == 0;
+    if (!cause && opening.opened_at >= starts_at &&
+        (opening.is_observed ? opening.opened_at < ends_at : is_unconfirmed_target)) {
+      openings.push_back(opening);
+    }
+  }
+  return openings;
 }
 
 EpisodeSummary summarize_episode(std::span<const EventPointer> episode) {
@@ -155,6 +181,7 @@ std::optional<EventSummary> summarize_event(const ControllerView& view, const Ev
     summary.entry = get_confirmed_entry({episode.begin(), position + 1});
     summary.added_entry_mw =
         summary.entry.load_mw - get_confirmed_entry({episode.begin(), position}).load_mw;
+    summary.is_version_stated = is_version_stated(*stored, stored->entry.table.version);
     summary.deferred_mw = episode.back()->deferred_mw;
     add_stored_targets(episode, *stored, targets);
   }

@@ -35,6 +35,11 @@ std::map<FeederId, StoredTrip> collect_episode_trips(std::span<const EventPointe
 std::vector<TripRecord> list_accompanying_trips(const History& history,
                                                 std::span<const EventPointer> episode);
 
+/// The openings of unknown cause that were observed in that time, and those of the episode's
+/// targets that can have happened then, while their substations were down.
+std::vector<UncommandedOpening> list_unexplained_openings(const History& history,
+                                                          std::span<const EventPointer> episode);
+
 struct TargetTimeline {
   FeederId feeder = 0;
   TargetStatus status = TargetStatus::unreachable;
@@ -61,6 +66,8 @@ struct EventSummary {
   double deferred_mw = 0;
   /// The part of entry.load_mw that the earlier events do not select.
   double added_entry_mw = 0;
+  /// Whether a substation has stated that it used entry.table. Otherwise that is only derived.
+  bool is_version_stated = false;
 };
 
 /// Returns nullopt for an event that is neither stored nor tracked. Test events are included.

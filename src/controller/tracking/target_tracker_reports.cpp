@@ -1,6 +1,7 @@
 // TargetTracker: the targets' statuses, their relay to the peers, and the repeats of notices.
 
 #include "controller/estimation/state_estimator.hpp"
+#include "controller/state/statements.hpp"
 #include "controller/tracking/target_tracker.hpp"
 #include "scheme/protocol/timing.hpp"
 
@@ -104,10 +105,14 @@ std::vector<const TargetTracker::Event*> TargetTracker::list_siblings(const Even
 std::vector<FeederId> TargetTracker::update_targets(Event& event, TimePoint now) {
   const EventRecord& record = event.progress.record;
   const std::vector<const Event*> siblings = list_siblings(event);
-  // An open breaker says nothing about a test, or once a later table's event may have opened it.
+  // An open breaker says nothing about a test, or once a later table's event may have opened it,
+  // or if this controller started too late to see when it opened.
   const bool trusts_telemetry =
-      !record.id.is_test && (now < record.detected_at + get_final_report_delay() ||
-                             !is_covered(registry_.get_log().get_events().back().table, record));
+      !record.id.is_test &&
+      context_.clock.get_start_time() <
+          record.detected_at + get_final_report_delay() + max_opening_delay &&
+      (now < record.detected_at + get_final_report_delay() ||
+       !is_covered(registry_.get_log().get_events().back().table, record));
   const TimePoint open_since = find_reclose_end(context_.get_history(), record.detected_at);
   // What a leader saw before this controller started.
   const EventPointer stored = context_.get_history().find_event(record.id);
@@ -121,7 +126,7 @@ std::vector<FeederId> TargetTracker::update_targets(Event& event, TimePoint now)
     }
     target.has_stayed_closed |= context_.estimator.breakers.is_shown_closed(
         feeder, target.deadlines.final_report_at + max_opening_delay);
-    if (target.is_relayed || (stored && std::ranges::binary_search(stored->open_targets, feeder)) ||
+    if (target.is_relayed || (stored && is_target_open(*stored, feeder)) ||
         (trusts_telemetry && !target.has_stayed_closed &&
          context_.estimator.breakers.is_shown_open(feeder, open_since))) {
       status = TargetStatus::tripped;

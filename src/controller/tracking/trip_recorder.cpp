@@ -2,6 +2,7 @@
 
 #include "controller/estimation/state_estimator.hpp"
 #include "controller/state/record_revision.hpp"
+#include "controller/state/statements.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
@@ -10,6 +11,8 @@ namespace {
 constexpr std::size_t max_waiting_per_sender = 16;
 /// Keeps a forwarded batch within one peer message.
 constexpr std::size_t max_trips_per_batch = 8192;
+/// The largest statement is about as large as this many trips.
+constexpr std::size_t trips_per_statement = 16;
 constexpr Duration resubmission_interval = 1s;
 /// The leader normally commits a confirmation well within this time.
 constexpr Duration forwarding_delay = 1s;
@@ -17,7 +20,8 @@ constexpr Duration waiting_life = 10s;
 
 bool is_complete(const Acknowledgement& acknowledgement, const Confirmation& confirmation) {
   return acknowledgement.events.size() == confirmation.events.size() &&
-         acknowledgement.trips.size() == confirmation.trips.size();
+         acknowledgement.trips.size() == confirmation.trips.size() &&
+         acknowledgement.statements.size() == confirmation.statements.size();
 }
 
 void append_event(RecordTrips& batch, const EventRegistry::KnownEvent& known) {
@@ -33,31 +37,70 @@ void append_event(RecordTrips& batch, const EventRegistry::KnownEvent& known) {
 
 void TripRecorder::add_confirmation(NodeId sender, const Confirmation& confirmation,
                                     TimePoint now) {
-  Acknowledgement acknowledgement = make_acknowledgement(confirmation);
+  Acknowledgement acknowledgement = make_acknowledgement(sender, confirmation);
   const bool is_committed = is_complete(acknowledgement, confirmation);
-  if (!acknowledgement.trips.empty() || is_committed ||
+  if (!acknowledgement.trips.empty() || !acknowledgement.statements.empty() || is_committed ||
       (sender.role == Role::detector && !acknowledgement.events.empty())) {
     context_.outbox.messages.push_back({Destination::to_node(sender), std::move(acknowledgement)});
   }
+  if (!is_committed) {
+    add_waiting(sender, confirmation, now);
+  }
+}
+
+void TripRecorder::add_report(NodeId detector, const EventRecord& report, TimePoint now) {
+  if (const Confirmation confirmation{{report}};
+      !list_new_statements(detector, confirmation).empty()) {
+    add_waiting(detector, confirmation, now);
+  }
+}
+
+void TripRecorder::add_waiting(NodeId sender, const Confirmation& confirmation, TimePoint now) {
   const auto [first, last] = waiting_.equal_range(sender);
   const bool is_repeat = std::any_of(first, last, [&](const auto& entry) {
     const Confirmation& held = entry.second.confirmation;
-    return held.trips == confirmation.trips && held.events == confirmation.events;
+    return held.trips == confirmation.trips && held.events == confirmation.events &&
+           held.statements == confirmation.statements;
   });
-  if (!is_committed && !is_repeat && waiting_.count(sender) < max_waiting_per_sender) {
+  if (!is_repeat && waiting_.count(sender) < max_waiting_per_sender) {
     waiting_.emplace(sender, Waiting{confirmation, now, RateLimit(resubmission_interval)});
     is_busy_ |= context_.consensus.is_ready_leader;
   }
 }
 
-Acknowledgement TripRecorder::make_acknowledgement(const Confirmation& confirmation) const {
+std::vector<NodeStatement> TripRecorder::list_new_statements(
+    NodeId sender, const Confirmation& confirmation) const {
+  std::vector<NodeStatement> statements;
+  if (context_.get_history().format_level == FormatLevel::level_0) {
+    return statements;
+  }
+  for (const EventRecord& event : confirmation.events) {
+    if (sender.role == Role::detector && !event.id.is_test) {
+      statements.push_back({sender, event});
+    }
+  }
+  for (const Statement& statement : confirmation.statements) {
+    statements.push_back({sender, statement});
+  }
+  std::erase_if(statements,
+                [&](const NodeStatement& stated) { return context_.state.has_statement(stated); });
+  return statements;
+}
+
+Acknowledgement TripRecorder::make_acknowledgement(NodeId sender,
+                                                   const Confirmation& confirmation) const {
   const Confirmation resolved = registry_.resolve_ids(confirmation);
   Acknowledgement acknowledgement;
   for (std::size_t index = 0; index < resolved.events.size(); ++index) {
-    if (context_.get_history().find_event(resolved.events[index].id)) {
+    if (context_.get_history().find_event(resolved.events[index].id) &&
+        list_new_statements(sender, {{confirmation.events[index]}}).empty()) {
       acknowledgement.events.push_back(confirmation.events[index].id);
     }
   }
+  std::ranges::copy_if(confirmation.statements, std::back_inserter(acknowledgement.statements),
+                       [&](const Statement& statement) {
+                         return context_.state.has_statement({sender, statement});
+                       });
   for (std::size_t index = 0; index < resolved.trips.size(); ++index) {
     if (context_.state.has_trip(resolved.trips[index])) {
       acknowledgement.trips.push_back(confirmation.trips[index]);
@@ -66,16 +109,41 @@ Acknowledgement TripRecorder::make_acknowledgement(const Confirmation& confirmat
   return acknowledgement;
 }
 
+void TripRecorder::append_unstored_event(RecordTrips& batch, const EventId& event) const {
+  if (!context_.get_history().find_event(event) && registry_.get_events().contains(event)) {
+    append_event(batch, registry_.get_events().at(event));
+  }
+}
+
 void TripRecorder::append_trip(RecordTrips& batch, const TripRecord& trip) const {
-  batch.trips.push_back({trip});
-  // A substation that has just started can trip a feeder before its first measurement.
-  if (trip.load_mw == 0 && trip.feeder < context_.model.feeders.size()) {
-    batch.trips.back().trip.load_mw = context_.estimator.breakers.get_last_load_mw(trip.feeder);
+  TripRecord& appended = batch.trips.emplace_back(StoredTrip{trip}).trip;
+  // A substation that has just started can trip a feeder before its first measurement. It removes
+  // no load if the feeder was shed already.
+  const auto& ledger = context_.state.get_ledger().get_entries();
+  const auto entry = ledger.find(trip.feeder);
+  const bool was_shed = entry != ledger.end() && entry->second.is_shed() &&
+                        !entry->second.expected_trip &&
+                        entry->second.opened_at + timing::event_life < trip.commanded_at;
+  if (trip.load_mw == 0 && !was_shed && trip.feeder < context_.model.feeders.size()) {
+    appended.load_mw = context_.estimator.breakers.get_last_load_mw(trip.feeder);
   }
-  if (trip.event && !context_.get_history().find_event(*trip.event) &&
-      registry_.get_events().contains(*trip.event)) {
-    append_event(batch, registry_.get_events().at(*trip.event));
+  if (context_.get_history().format_level == FormatLevel::level_0) {
+    appended.earlier_position = EarlierPosition::unknown;
+    appended.evidence = TripEvidence::command;
   }
+  if (trip.event) {
+    append_unstored_event(batch, *trip.event);
+  }
+}
+
+void TripRecorder::append_statement(RecordTrips& batch, NodeStatement stated) const {
+  if (const EventRecord* const report = find_statement_report(stated.statement)) {
+    append_unstored_event(batch, registry_.resolve_id(*report));
+  } else if (auto& opening = std::get<UncommandedOpening>(stated.statement);
+             !opening.is_observed && opening.feeder < context_.model.feeders.size()) {
+    opening.load_mw = context_.estimator.breakers.get_last_load_mw(opening.feeder);
+  }
+  batch.statements.push_back(std::move(stated));
 }
 
 void TripRecorder::propose_forwarded(RecordTrips forwarded, TimePoint now) {
@@ -86,7 +154,10 @@ void TripRecorder::propose_forwarded(RecordTrips forwarded, TimePoint now) {
   for (const TripRecord& trip : registry_.resolve_ids(confirmation).trips) {
     append_trip(batch, trip);
   }
-  if (!batch.trips.empty()) {
+  for (NodeStatement& stated : forwarded.statements) {
+    append_statement(batch, std::move(stated));
+  }
+  if (!batch.trips.empty() || !batch.statements.empty()) {
     context_.outbox.proposals.emplace_back(std::move(batch));
   }
 }
@@ -94,7 +165,7 @@ void TripRecorder::propose_forwarded(RecordTrips forwarded, TimePoint now) {
 void TripRecorder::acknowledge_committed() {
   std::erase_if(waiting_, [&](const auto& entry) {
     const auto& [sender, waiting] = entry;
-    Acknowledgement acknowledgement = make_acknowledgement(waiting.confirmation);
+    Acknowledgement acknowledgement = make_acknowledgement(sender, waiting.confirmation);
     if (!is_complete(acknowledgement, waiting.confirmation)) {
       return false;
     }
@@ -133,7 +204,7 @@ void TripRecorder::advance(TimePoint now) {
   RecordTrips batch{.proposed_at = now};
   collect_events(batch, now);
   collect_trips(batch, now);
-  if (batch.events.empty() && batch.trips.empty()) {
+  if (batch.events.empty() && batch.trips.empty() && batch.statements.empty()) {
     return;
   }
   if (consensus.is_ready_leader) {
@@ -170,24 +241,34 @@ void TripRecorder::collect_events(RecordTrips& batch, TimePoint now) {
 }
 
 void TripRecorder::collect_trips(RecordTrips& batch, TimePoint now) {
-  const auto is_storable = [&](const TripRecord& trip) {
-    return !trip.event || event_submissions_.contains(*trip.event) ||
-           context_.get_history().find_event(*trip.event);
+  const auto is_event_storable = [&](const EventId& event) {
+    return event_submissions_.contains(event) || context_.get_history().find_event(event);
   };
   for (auto& [sender, waiting] : waiting_) {
-    if (batch.trips.size() >= max_trips_per_batch || !may_submit(waiting.received_at, now) ||
-        !waiting.submissions.is_due(now)) {
+    if (batch.trips.size() + trips_per_statement * batch.statements.size() >= max_trips_per_batch ||
+        !may_submit(waiting.received_at, now) || !waiting.submissions.is_due(now)) {
       continue;
     }
-    const auto trips = registry_.resolve_ids(waiting.confirmation).trips;
-    if (std::ranges::none_of(trips, is_storable) || !waiting.submissions.try_acquire(now)) {
+    std::vector<TripRecord> trips = registry_.resolve_ids(waiting.confirmation).trips;
+    std::erase_if(trips, [&](const TripRecord& trip) {
+      return trip.event && !is_event_storable(*trip.event);
+    });
+    std::vector<NodeStatement> statements = list_new_statements(sender, waiting.confirmation);
+    std::erase_if(statements, [&](const NodeStatement& stated) {
+      const EventRecord* const report = find_statement_report(stated.statement);
+      return report != nullptr && !is_event_storable(registry_.resolve_id(*report));
+    });
+    if ((trips.empty() && statements.empty()) || !waiting.submissions.try_acquire(now)) {
       continue;
     }
     waiting.was_submitted = true;
     for (const TripRecord& trip : trips) {
-      if (is_storable(trip) && !context_.state.has_trip(trip)) {
+      if (!context_.state.has_trip(trip)) {
         append_trip(batch, trip);
       }
+    }
+    for (NodeStatement& stated : statements) {
+      append_statement(batch, std::move(stated));
     }
   }
 }

@@ -4,7 +4,7 @@
 
 namespace ras {
 
-/// Gets events and confirmed trips into the log, and acknowledges them once they are committed.
+/// Gets events, trips and statements into the log, and acknowledges them once they are committed.
 ///
 /// Every controller hears the confirmations. The leader proposes them in batches; a follower
 /// forwards what stays uncommitted, in case the sender cannot reach the leader. Nothing here is
@@ -16,6 +16,8 @@ class TripRecorder {
 
   /// The sender must own everything that the confirmation names.
   void add_confirmation(NodeId sender, const Confirmation& confirmation, TimePoint now);
+  /// The report of a detector's notice, which it may not live to confirm.
+  void add_report(NodeId detector, const EventRecord& report, TimePoint now);
   /// Proposes a follower's batch under this controller's event IDs and records. The registry must
   /// have been given its events.
   void propose_forwarded(RecordTrips forwarded, TimePoint now);
@@ -41,8 +43,14 @@ class TripRecorder {
   };
 
   /// The part of the confirmation that is committed.
-  Acknowledgement make_acknowledgement(const Confirmation& confirmation) const;
-  /// Also appends its event unless that is stored, since an uncommitted ID is not unique.
+  Acknowledgement make_acknowledgement(NodeId sender, const Confirmation& confirmation) const;
+  /// Those that the history lacks; none below format level 1.
+  std::vector<NodeStatement> list_new_statements(NodeId sender,
+                                                 const Confirmation& confirmation) const;
+  void add_waiting(NodeId sender, const Confirmation& confirmation, TimePoint now);
+  /// Appends the event unless it is stored, since an uncommitted ID is not unique.
+  void append_unstored_event(RecordTrips& batch, const EventId& event) const;
+  void append_statement(RecordTrips& batch, NodeStatement stated) const;
   void append_trip(RecordTrips& batch, const TripRecord& trip) const;
   void collect_events(RecordTrips& batch, TimePoint now);
   void collect_trips(RecordTrips& batch, TimePoint now);

@@ -47,7 +47,7 @@ void send_loss_history(const EventLog& log, const LossCount& counted, bool has_t
 }  // namespace
 
 Detector::Detector(NodeId self, SchemeLayout layout, std::vector<MonitoredElement> elements,
-                   const TableId& default_table, const ClockReading& clocks)
+                   const TableId& default_table, const ClockReading& clocks, ByteView journal)
     : FieldNode(self, std::move(layout), std::nullopt, clocks),
       losses_(select_watched(std::move(elements), layout_, self), layout_.contingency_sites.size(),
               clocks.monotonic),
@@ -57,6 +57,16 @@ Detector::Detector(NodeId self, SchemeLayout layout, std::vector<MonitoredElemen
   for (ContingencyId id = 0; id < layout_.contingency_sites.size(); ++id) {
     losses_.set_supply(id, !layout_.remote_sites.contains(id));
   }
+  set_alarm(FieldAlarm::disk_failure, !journal_.load_file(journal, clocks.wall));
+  for (const ConfirmationQueue::Item& item : confirmations_.get_items()) {
+    losses_.get_numbering().add_covered_sequence(item.event->id.contingency,
+                                                 item.event->id.sequence);
+  }
+}
+
+void Detector::handle_write_result(StoredFile /*file*/, bool is_durable, Duration monotonic) {
+  journal_.get_file_state().finish_write(is_durable, get_time(monotonic));
+  set_alarm(FieldAlarm::disk_failure, !is_durable);
 }
 
 void Detector::handle_relay_message(const RelayMessage& message, Duration age, Duration monotonic) {
@@ -89,6 +99,7 @@ void Detector::report_event(const Detection& detection, TimePoint now) {
   actions_.losses.push_back(event.id);
   // The controllers hear the broadcast too, so the acknowledged copy can follow the trips.
   confirmations_.add_event(event, now + timing::trip_deadline);
+  journal_.review_queue(now);
 
   const CachedTable* const table = tables_.find(event.table);
   if (table != nullptr && get_contingency_state(table->content->common, event.id.contingency) ==
@@ -220,6 +231,7 @@ void Detector::process_table(const TableImage& /*image*/, const SharedFragments&
 void Detector::process_timer(TimePoint now) {
   queue_detections(losses_.handle_timer({clock_.get_monotonic(now), now}));
   send_reports(now);
+  journal_.handle_timer(now, actions_.writes);
 }
 
 void Detector::send_reports(TimePoint now) {
@@ -245,8 +257,8 @@ void Detector::send_power_readings(Instant now) {
 }
 
 TimePoint Detector::get_role_deadline() const {
-  return std::min(broadcaster_.get_deadline(),
-                  get_time(std::min(losses_.get_deadline(), partner_link_.get_deadline())));
+  return std::min({broadcaster_.get_deadline(), journal_.get_file_state().get_deadline(),
+                   get_time(std::min(losses_.get_deadline(), partner_link_.get_deadline()))});
 }
 
 void Detector::complete_heartbeat(Heartbeat& heartbeat) {

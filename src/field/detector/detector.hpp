@@ -6,6 +6,7 @@
 #include "field/detector/manual_sheds.hpp"
 #include "field/detector/partner_link.hpp"
 #include "field/detector/removed_shares.hpp"
+#include "field/detector/report_journal.hpp"
 #include "field/field_node.hpp"
 #include "scheme/protocol/table_server.hpp"
 
@@ -17,11 +18,13 @@ class Detector final : public FieldNode {
   /// A real trip of a contingency in test mode also runs a test, numbered with this offset.
   static constexpr std::uint32_t test_mode_count_offset = 1'000'000'000;
 
-  /// default_table is the ID of the provisioned local default.
+  /// default_table is the ID of the provisioned local default. journal is the stored file, if any.
   Detector(NodeId self, SchemeLayout layout, std::vector<MonitoredElement> elements,
-           const TableId& default_table, const ClockReading& clocks);
+           const TableId& default_table, const ClockReading& clocks, ByteView journal = {});
 
   void handle_relay_message(const RelayMessage& message, Duration age, Duration monotonic) override;
+  void handle_stop(Duration /*monotonic*/) override { journal_.handle_stop(actions_.writes); }
+  void handle_write_result(StoredFile file, bool is_durable, Duration monotonic) override;
 
   /// From this call on, each notice has an OutgoingMessage::unicast_round.
   void disable_multicast() { broadcaster_.disable_multicast(); }
@@ -41,6 +44,7 @@ class Detector final : public FieldNode {
   void restart_role_timers(TimePoint now) override {
     broadcaster_.restart_timers(now);
     partner_link_.restart_timer();
+    journal_.get_file_state().restart_timer(now);
   }
   void discard_tables() override {
     FieldNode::discard_tables();
@@ -64,6 +68,7 @@ class Detector final : public FieldNode {
   EventStamper stamper_{self_.index};
   ManualSheds manual_sheds_;
   EventBroadcaster broadcaster_;
+  ReportJournal journal_{confirmations_};
   TableServer table_server_{detector_repair_budget};
   RemovedShares removed_shares_;
   /// The tests that have been started, with their detection times.

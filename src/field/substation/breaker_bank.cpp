@@ -32,6 +32,8 @@ constexpr float dip_share = 0.9F;
 constexpr Duration max_pickup_delay = 2s;
 /// A breaker that has failed to open may have been repaired after this time.
 constexpr Duration failure_retry_delay = 10s;
+/// A smaller change of a pickup's due time is not journalled.
+constexpr Duration pickup_time_tolerance = 20ms;
 
 }  // namespace
 
@@ -52,6 +54,27 @@ bool BreakerBank::has_feeder(FeederId feeder) const {
 
 std::size_t BreakerBank::get_index(FeederId feeder) const {
   return std::ranges::lower_bound(feeders_, feeder) - feeders_.begin();
+}
+
+EarlierPosition BreakerBank::get_position(FeederId feeder) const {
+  const Breaker& breaker = get_breaker(feeder);
+  if (!breaker.is_position_valid) {
+    return EarlierPosition::unknown;
+  }
+  return breaker.is_closed ? EarlierPosition::closed : EarlierPosition::open;
+}
+
+bool BreakerBank::set_pickup(FeederId feeder, std::optional<TimePoint> due_at) {
+  if (get_position(feeder) != EarlierPosition::closed) {
+    due_at.reset();
+  }
+  std::optional<TimePoint>& known = breakers_.at(get_index(feeder)).pickup_due_at;
+  if (known && due_at ? std::chrono::abs(*known - *due_at) <= pickup_time_tolerance
+                      : known == due_at) {
+    return false;
+  }
+  known = due_at;
+  return true;
 }
 
 bool BreakerBank::is_trip_commanded(FeederId feeder) const {
@@ -97,6 +120,14 @@ std::vector<OpeningTracker::State> BreakerBank::list_openings() const {
   std::vector<OpeningTracker::State> states(breakers_.size());
   std::ranges::transform(breakers_, states.begin(), [](const Breaker& breaker) {
     OpeningTracker::State state = breaker.opening.get_state();
+    if (breaker.pickup_due_at) {
+      state.pending_trip = {.feeder = state.opening.feeder,
+                            .cause = TripCause::underfrequency,
+                            .commanded_at = *breaker.pickup_due_at,
+                            .load_mw = breaker.load_mw,
+                            .earlier_position = EarlierPosition::closed,
+                            .evidence = TripEvidence::pickup};
+    }
     for (const PendingTrip& pending : breaker.pending_trips) {
       if (!pending.trip.event && pending.was_closed &&
           (breaker.was_closed_at_trip || pending.is_restored) &&
@@ -140,10 +171,17 @@ bool BreakerBank::observe(const PointSample& sample, TimePoint received_at, Time
   if (sample.is_valid && sample.is_closed) {
     breaker.measured_closed_at = received_at;
   }
+  if (auto opening = breaker.opening.find_uncommanded_opening(sample, received_at)) {
+    opening->load_mw = breaker.load_mw;
+    uncommanded_openings_.push_back(*opening);
+  }
+  // A journal that has the breaker open can be older than a close.
+  const bool may_have_been_closed =
+      breaker.opening.is_first_position(sample) && !breaker.opening.has_unchanged_counter(sample);
   has_opening_changed_ |= breaker.opening.observe_sample(sample, received_at);
   if (sample.is_valid) {
     for (PendingTrip& pending : breaker.pending_trips) {
-      pending.was_closed |= sample.is_closed;
+      pending.was_closed |= sample.is_closed || may_have_been_closed;
     }
     discard_failed_trips(breaker, received_at);
   }
@@ -231,8 +269,13 @@ void BreakerBank::trip(const BreakerCommand& command, const std::optional<EventR
       command.cause == TripCause::table || command.cause == TripCause::local_default;
   breaker.last_trip = {
       {command.feeder, command.event, command.version, command.cause, TripOutcome::tripped, now,
-       follows_fault ? breaker.pre_fault_mw : breaker.load_mw},
+       follows_fault ? breaker.pre_fault_mw : breaker.load_mw, get_position(command.feeder)},
       event};
+  if (breaker.was_closed_at_trip) {
+    std::erase_if(breaker.pending_trips, [](const PendingTrip& pending) {
+      return pending.trip.record.evidence == TripEvidence::pickup;
+    });
+  }
   // The oldest commands are the most likely to have opened the breaker.
   if (breaker.pending_trips.size() == max_pending_trip_count) {
     breaker.pending_trips.pop_back();

@@ -31,6 +31,7 @@ class BreakerBank {
   /// Call before the sample that follows a lost GOOSE state. Other points are ignored.
   void observe_missed_state(PointId point);
   float get_load_mw(FeederId feeder) const { return get_breaker(feeder).load_mw; }
+  EarlierPosition get_position(FeederId feeder) const;
   /// The load that a trip would shed, ignoring a recent dip: 0 if the breaker is open or about to
   /// open, and nullopt if it has no valid measurement.
   std::optional<float> get_sheddable_mw(FeederId feeder) const;
@@ -61,6 +62,13 @@ class BreakerBank {
   bool take_opening_change() { return std::exchange(has_opening_changed_, false); }
   /// Whether a trip without an event has been commanded since the last call.
   bool take_eventless_trip() { return std::exchange(has_eventless_trip_, false); }
+  /// The openings with no command since the last call.
+  std::vector<UncommandedOpening> take_uncommanded_openings() {
+    return std::exchange(uncommanded_openings_, {});
+  }
+  /// due_at is when the feeder's stage will trip it; nullopt if it has not picked up. Returns
+  /// whether list_openings has changed.
+  bool set_pickup(FeederId feeder, std::optional<TimePoint> due_at);
   /// When the breaker was last seen to move from open to closed.
   TimePoint get_reclose_time(FeederId feeder) const { return get_breaker(feeder).reclosed_at; }
   /// Whether its last trip for an event was for the contingency, at or after since, and it has been
@@ -124,6 +132,8 @@ class BreakerBank {
     std::optional<CommandedTrip> last_trip;
     /// The contingency and the command time. A close command does not reset it.
     std::pair<std::optional<ContingencyId>, TimePoint> last_event_trip;
+    /// When a stage that has picked up will trip it.
+    std::optional<TimePoint> pickup_due_at;
     OpeningTracker opening;
     /// Oldest first.
     std::vector<PendingTrip> pending_trips;
@@ -139,6 +149,7 @@ class BreakerBank {
 
   std::vector<FeederId> feeders_;
   std::vector<Breaker> breakers_;
+  std::vector<UncommandedOpening> uncommanded_openings_;
   bool has_opening_changed_ = false;
   bool has_eventless_trip_ = false;
 };

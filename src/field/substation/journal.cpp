@@ -50,7 +50,7 @@ bool Journal::load_file(ByteView stored, TimePoint now) {
   default_history_ = content->default_history;
   stored_openings_ = content->openings;
   for (const ConfirmationQueue::Item& item : content->unacknowledged) {
-    if (item.trip) {
+    if (item.trip || item.statement) {
       confirmations_.restore_item(item, now);
     }
   }

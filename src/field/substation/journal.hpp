@@ -34,7 +34,8 @@ Bytes encode_journal(const JournalContent& content);
 /// Returns nullopt if the format version is unknown or the checksum is wrong.
 std::optional<JournalContent> decode_journal(ByteView bytes);
 
-/// Keeps the finished events, the unacknowledged trips and the causes of openings across restarts.
+/// Keeps the finished events, the unacknowledged trips and statements, and the causes of openings
+/// across restarts.
 class Journal {
  public:
   /// confirmations must outlive this.

@@ -40,6 +40,16 @@ OpeningTracker::OpeningTracker(const State& stored)
   }
 }
 
+std::optional<UncommandedOpening> OpeningTracker::find_uncommanded_opening(
+    const PointSample& sample, TimePoint received_at) const {
+  if (!sample.is_valid || sample.is_closed || get_cause() != OpeningCause::none ||
+      has_outstanding_trip()) {
+    return std::nullopt;
+  }
+  return UncommandedOpening{state_.opening.feeder, std::min(state_.opening.known_at, received_at),
+                            received_at, !is_first_position(sample)};
+}
+
 bool OpeningTracker::observe_sample(const PointSample& sample, TimePoint received_at) {
   const auto earlier = std::pair(get_cause(), state_.operation_count);
   if (!sample.is_valid) {

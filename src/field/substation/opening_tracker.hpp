@@ -22,7 +22,7 @@ class OpeningTracker {
     TimePoint restoration_at{};
     /// Always written as false. The journal format requires a boolean at this index.
     bool reserved_flag = false;
-    /// A trip without an event that has no outcome yet. The controllers could not infer its record.
+    /// A trip without an event that has no outcome yet, or for which a stage has picked up.
     std::optional<TripRecord> pending_trip;
     /// The operation counter after the trip. Present only if it was observed to count that trip, so
     /// a constant or wrongly mapped counter proves nothing.
@@ -39,6 +39,19 @@ class OpeningTracker {
   OpeningCause get_cause() const { return state_.opening.cause; }
   /// Whether the cause is `trip`, but the counter has not been read since an interruption.
   bool is_proof_suspended() const { return get_cause() == OpeningCause::trip && is_interrupted_; }
+
+  // Call these three before observe_sample.
+  /// Whether the sample is the first valid position of this run.
+  bool is_first_position(const PointSample& sample) const {
+    return sample.is_valid && measured_at_ == TimePoint{};
+  }
+  /// Whether the counter shows no operation since the last proven trip.
+  bool has_unchanged_counter(const PointSample& sample) const {
+    return state_.operation_count && sample.operation_count == state_.operation_count;
+  }
+  /// The opening that the sample shows, unless a trip command is outstanding.
+  std::optional<UncommandedOpening> find_uncommanded_opening(const PointSample& sample,
+                                                             TimePoint received_at) const;
 
   /// Both return whether State has changed in a way that the journal must record.
   bool observe_sample(const PointSample& sample, TimePoint received_at);

@@ -11,6 +11,8 @@ namespace {
 
 /// Longer than the lives of a close order and of an event together.
 constexpr Duration min_reclose_uptime = 2s;
+/// The table that covers an event causes a write by then, which then includes the statements.
+constexpr Duration statement_write_delay = 4s;
 
 }  // namespace
 
@@ -53,6 +55,7 @@ bool SubstationNode::adopt_default_table(const TableImage& image) {
   const bool is_valid = local_default_.adopt(image);
   if (is_valid) {
     set_default_table(image.id);
+    selections_.set_default_table(image.id);
     exemption_reporter_.adopt_default(local_default_.list_exemptions());
     overfrequency_relay_.set_default_time(image.id.snapshot_time);
     underfrequency_relay_.set_grid_first_stage(
@@ -221,6 +224,9 @@ void SubstationNode::process_samples(std::span<const PointSample> samples, TimeP
     set_alarm(FieldAlarm::overfrequency_reclose,
               overfrequency_relay_.has_operated_recently(measured_at));
   }
+  for (const UncommandedOpening& opening : breakers_.take_uncommanded_openings()) {
+    confirmations_.add_statement(opening, now);
+  }
   if (breakers_.take_opening_change()) {
     journal_.get_file_state().mark_changed(now + timing::trip_deadline);
   }
@@ -244,17 +250,44 @@ void SubstationNode::rearm_failed_stage(const PointSample& sample, TimePoint rec
   }
 }
 
+bool SubstationNode::may_trip_stage(FeederId feeder) const {
+  // Opening a feeder that exports would deepen the deficit.
+  return breakers_.get_load_mw(feeder) >= 0 && !local_default_.is_protected(feeder);
+}
+
 void SubstationNode::trip_underfrequency_stages(TimePoint now) {
   for (const FeederId feeder : underfrequency_relay_.take_due_feeders(clock_.get_monotonic(now))) {
-    // Opening a feeder that exports would deepen the deficit.
-    if (breakers_.get_load_mw(feeder) >= 0 && !local_default_.is_protected(feeder)) {
+    if (may_trip_stage(feeder)) {
       breakers_.trip({.feeder = feeder,
                       .cause = TripCause::underfrequency,
                       .expires_at = now + timing::event_life},
                      std::nullopt, now, actions_.commands);
     }
   }
+  journal_pickups(now);
   journal_eventless_trips(now);
+}
+
+void SubstationNode::journal_pickups(TimePoint now) {
+  for (const FeederId feeder : breakers_.get_feeders()) {
+    const std::optional<Duration> due_at = underfrequency_relay_.find_trip_time(feeder);
+    const bool may_trip = due_at && may_trip_stage(feeder);
+    if (breakers_.set_pickup(feeder, may_trip ? std::optional(get_time(*due_at)) : std::nullopt)) {
+      journal_.get_file_state().mark_changed(now);
+    }
+  }
+}
+
+void SubstationNode::queue_statements(TimePoint now) {
+  for (const CommandedTrip& trip : breakers_.take_outcomes(now)) {
+    confirmations_.add_trip(trip.record, trip.event, now);
+    // A trip is journalled once the other substations' trips are past their deadline.
+    journal_.get_file_state().mark_changed(now + timing::trip_deadline);
+  }
+  if (selections_.queue_statements(confirmations_, now)) {
+    // Without a table, no other write is to be expected.
+    journal_.get_file_state().mark_changed(is_degraded(now) ? now : now + statement_write_delay);
+  }
 }
 
 void SubstationNode::journal_eventless_trips(TimePoint now) {
@@ -271,11 +304,7 @@ void SubstationNode::process_timer(TimePoint now) {
   if (now >= orders_.get_deadline()) {
     orders_.retry_close_order(now);
   }
-  for (const CommandedTrip& trip : breakers_.take_outcomes(now)) {
-    confirmations_.add_trip(trip.record, trip.event, now);
-    // A trip is journalled once the other substations' trips are past their deadline.
-    journal_.get_file_state().mark_changed(now + timing::trip_deadline);
-  }
+  queue_statements(now);
   write_files(now);
 }
 
@@ -301,8 +330,11 @@ void SubstationNode::handle_missed_state(std::span<const PointSample> samples) {
 
 void SubstationNode::handle_stop(Duration monotonic) {
   const TimePoint now = get_time(monotonic);
-  for (const CommandedTrip& trip : breakers_.take_outcomes(now)) {
-    confirmations_.add_trip(trip.record, trip.event, now);
+  queue_statements(now);
+  selections_.queue_statements(confirmations_, now + timing::event_life);
+  // A pickup that a clean stop ends trips nothing.
+  for (const FeederId feeder : breakers_.get_feeders()) {
+    breakers_.set_pickup(feeder, std::nullopt);
   }
   actions_.writes.push_back({StoredFile::journal, journal_.encode_content(breakers_)});
 }
@@ -325,12 +357,14 @@ TimePoint SubstationNode::get_role_deadline() const {
   const auto stage_deadline = underfrequency_relay_.find_deadline();
   return std::min({stage_deadline ? get_time(*stage_deadline) : no_deadline, trips_.get_deadline(),
                    orders_.get_deadline(), breakers_.get_deadline(), default_makeup_.get_deadline(),
-                   journal_.get_file_state().get_deadline(), default_state_.get_deadline()});
+                   journal_.get_file_state().get_deadline(), default_state_.get_deadline(),
+                   selections_.get_deadline()});
 }
 
 void SubstationNode::shift_record_times(Duration step) {
   FieldNode::shift_record_times(step);
   breakers_.shift_pending_trips(step);
+  selections_.shift_times(step);
   if (!confirmations_.get_items().empty()) {
     journal_.get_file_state().mark_changed(TimePoint{});
   }

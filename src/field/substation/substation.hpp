@@ -57,12 +57,17 @@ class SubstationNode final : public FieldNode {
   void reserve_for_table(const CachedTable& table);
   void evaluate_events(TimePoint now);
   void rearm_failed_stage(const PointSample& sample, TimePoint received_at);
+  bool may_trip_stage(FeederId feeder) const;
   void trip_underfrequency_stages(TimePoint now);
   /// Starts the write at once: nothing else can supply the record of such a trip after a crash.
   void journal_eventless_trips(TimePoint now);
+  /// Journals each stage's pickup during its delay, so that a crash cannot hide its trip.
+  void journal_pickups(TimePoint now);
+  void queue_statements(TimePoint now);
   void write_files(TimePoint now);
 
   BreakerBank breakers_;
+  SelectionLog selections_{breakers_, TripEngine::reserved_event_count};
   EquipmentClock equipment_clock_;
   UnderfrequencyRelay underfrequency_relay_;
   Journal journal_{confirmations_};
@@ -81,8 +86,9 @@ class SubstationNode final : public FieldNode {
   /// On the monotonic clock.
   Duration controller_heard_at_{};
 
-  const SubstationContext context_{clock_,         tables_,   events_,  table_receiver_,
-                                   confirmations_, breakers_, journal_, actions_.commands};
+  const SubstationContext context_{clock_,          tables_,           events_,
+                                   table_receiver_, confirmations_,    breakers_,
+                                   journal_,        actions_.commands, selections_};
   DefaultMakeup default_makeup_{context_, local_default_};
   TripEngine trips_{context_, local_default_, default_makeup_};
   OrderExecutor orders_{context_};

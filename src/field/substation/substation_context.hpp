@@ -3,6 +3,7 @@
 #include "field/field_node.hpp"
 #include "field/substation/breaker_bank.hpp"
 #include "field/substation/journal.hpp"
+#include "field/substation/selection_log.hpp"
 
 namespace ras {
 
@@ -16,6 +17,7 @@ struct SubstationContext {
   BreakerBank& breakers;
   Journal& journal;
   std::vector<BreakerCommand>& commands;
+  SelectionLog& selections;
 };
 
 }  // namespace ras

@@ -312,6 +312,7 @@ void TripEngine::append_reclosed_feeders(const CachedTable& table, ContingencyId
 }
 
 void TripEngine::command_selection(const EventRecord& event, Version version, TimePoint now) {
+  context_.selections.record_selection(event, version, selection_, now);
   BreakerBank& breakers = context_.breakers;
   const TripCause cause = version == default_version ? TripCause::local_default : TripCause::table;
   for (const FeederId feeder : selection_) {

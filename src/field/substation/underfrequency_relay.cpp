@@ -181,6 +181,14 @@ void UnderfrequencyRelay::rearm_stage(FeederId feeder) {
   }
 }
 
+std::optional<Duration> UnderfrequencyRelay::find_trip_time(FeederId feeder) const {
+  const auto element = std::ranges::find(elements_, feeder, &Element::feeder);
+  if (element == elements_.end() || !element->below_since || element->has_operated) {
+    return std::nullopt;
+  }
+  return element->due_at.value_or(*element->below_since + element->stage.delay);
+}
+
 std::optional<Duration> UnderfrequencyRelay::find_deadline() const {
   std::optional<Duration> deadline;
   for (const Element& element : elements_) {

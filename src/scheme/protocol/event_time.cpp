@@ -33,4 +33,15 @@ bool has_same_signed_time(const EventRecord& first, const EventRecord& second) {
              (first.id == second.id ? timing::loss_window : timing::arrival_bound);
 }
 
+bool is_same_report(const EventRecord& first, const EventRecord& second) {
+  if (get_signed_time(first) != get_signed_time(second)) {
+    return false;
+  }
+  EventRecord copy = second;
+  copy.id.sequence = first.id.sequence;
+  copy.detected_at = first.detected_at;
+  copy.clock_correction = first.clock_correction;
+  return copy == first;
+}
+
 }  // namespace ras

@@ -26,5 +26,7 @@ void shift_trip_times(TripRecord& trip, std::optional<EventRecord>& event, Durat
 /// Whether two real reports are of one loss by the times that their detectors signed. A wrong time
 /// can coincide with another loss, so this tolerates a smaller difference than is_same_loss.
 bool has_same_signed_time(const EventRecord& first, const EventRecord& second);
+/// Whether two records are copies of one report, whatever their IDs and time corrections.
+bool is_same_report(const EventRecord& first, const EventRecord& second);
 
 }  // namespace ras

@@ -145,7 +145,19 @@ struct Telemetry {
 
 enum class TripOutcome : std::uint8_t { tripped, breaker_failed };
 
+/// A breaker's position just before a command, as its substation knew it.
+enum class EarlierPosition : std::uint8_t { unknown, closed, open };
+
+/// What shows that a trip was commanded. After a crash, the substation's own record can be missing.
+enum class TripEvidence : std::uint8_t {
+  command,  ///< The substation's record of its command.
+  pickup,   ///< Its journal had a stage's pickup, and it found the breaker open at its start.
+  order,    ///< A committed order names the feeder, and the substation found it open at its start.
+};
+
 struct TripRecord {
+  static constexpr std::size_t min_field_count = 7;
+
   FeederId feeder = 0;
   /// Absent for an under-frequency or manual trip.
   std::optional<EventId> event;
@@ -155,10 +167,56 @@ struct TripRecord {
   TimePoint commanded_at{};
   /// The feeder's last measurement before the command.
   float load_mw = 0;
+  EarlierPosition earlier_position = EarlierPosition::unknown;
+  TripEvidence evidence = TripEvidence::command;
 
   bool operator==(const TripRecord&) const = default;
-  RAS_FIELDS(feeder, event, version, cause, outcome, commanded_at, load_mw)
+  RAS_FIELDS(feeder, event, version, cause, outcome, commanded_at, load_mw, earlier_position,
+             evidence)
 };
+
+struct SelectedFeeder {
+  FeederId feeder = 0;
+  EarlierPosition earlier_position = EarlierPosition::unknown;
+
+  bool operator==(const SelectedFeeder&) const = default;
+  RAS_FIELDS(feeder, earlier_position)
+};
+
+/// What a substation has selected for an event, which can be nothing.
+struct Selection {
+  static constexpr std::size_t max_feeder_count = 64;
+
+  /// The one on which it acted.
+  EventRecord report;
+  Version version = default_version;
+  /// The local default that it held, if version is default_version.
+  TableId default_table;
+  std::vector<SelectedFeeder> feeders;
+
+  bool operator==(const Selection&) const = default;
+  RAS_FIELDS(report, version, default_table, feeders)
+};
+
+/// A breaker has opened, and its substation knows of no command.
+struct UncommandedOpening {
+  FeederId feeder = 0;
+  /// The latest closed position; the epoch if none is known.
+  TimePoint closed_at{};
+  /// The first open position.
+  TimePoint opened_at{};
+  /// False if that was the first position since the substation's start.
+  bool is_observed = true;
+  /// The feeder's last measurement, or 0.
+  float load_mw = 0;
+
+  bool operator==(const UncommandedOpening&) const = default;
+  RAS_FIELDS(feeder, closed_at, opened_at, is_observed, load_mw)
+};
+
+/// What a field node has done or seen, besides a trip; an EventRecord is a detector's own report.
+/// The history stores each once and never changes it. From format level 1; append only.
+using Statement = std::variant<EventRecord, Selection, UncommandedOpening>;
 
 /// Substation or detector to the controllers, repeated until acknowledged. A substation includes
 /// the events that its trips name; a detector sends events only.
@@ -171,16 +229,19 @@ struct Confirmation {
   std::vector<TripRecord> trips;
   /// On the same clock as the items' times.
   TimePoint sent_at{};
+  /// From a substation. A detector's statements are its events.
+  std::vector<Statement> statements;
 
-  RAS_FIELDS(events, trips, sent_at)
+  RAS_FIELDS(events, trips, sent_at, statements)
 };
 
 /// Controller to the sender of a Confirmation: these items, echoed, are committed by a majority.
 struct Acknowledgement {
   std::vector<EventId> events;
   std::vector<TripRecord> trips;
+  std::vector<Statement> statements;
 
-  RAS_FIELDS(events, trips)
+  RAS_FIELDS(events, trips, statements)
 };
 
 struct ControllerSignature {

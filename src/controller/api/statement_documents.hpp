@@ -1,0 +1,14 @@
+#pragma once
+
+// The field nodes' stored statements, as the API and the archive show them.
+
+#include "controller/api/json_values.hpp"
+#include "controller/state/history.hpp"
+
+namespace ras::api {
+
+/// The members aliases, reports and selections; empty lists if event is null.
+Json convert_statements(const StoredEvent* event);
+Json convert_uncommanded_opening(const History& history, const StoredOpening& stored);
+
+}  // namespace ras::api

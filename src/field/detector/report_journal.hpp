@@ -1,0 +1,35 @@
+#pragma once
+
+#include "field/confirmation_queue.hpp"
+#include "field/field_actions.hpp"
+#include "field/substation/file_state.hpp"
+
+namespace ras {
+
+/// Keeps a detector's unacknowledged reports across restarts. Each is written after it was sent.
+class ReportJournal {
+ public:
+  /// confirmations must outlive this.
+  explicit ReportJournal(ConfirmationQueue& confirmations) : confirmations_(confirmations) {}
+
+  /// Queues the stored reports again. Returns false, and schedules a rewrite, if the file is
+  /// damaged.
+  bool load_file(ByteView stored, TimePoint now);
+  /// Appends a write if the queue has changed, and the write is due.
+  void handle_timer(TimePoint now, std::vector<FileWrite>& writes);
+  /// Appends a write if the file differs from the queue.
+  void handle_stop(std::vector<FileWrite>& writes) const;
+  /// Schedules a write if the queue has changed.
+  void review_queue(TimePoint now);
+  FileState& get_file_state() { return file_; }
+  const FileState& get_file_state() const { return file_; }
+
+ private:
+  FileWrite make_write() const;
+
+  ConfirmationQueue& confirmations_;
+  std::uint64_t written_revision_ = 0;
+  FileState file_;
+};
+
+}  // namespace ras

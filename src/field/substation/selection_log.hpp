@@ -1,0 +1,39 @@
+#pragma once
+
+#include "field/confirmation_queue.hpp"
+#include "field/substation/breaker_bank.hpp"
+
+namespace ras {
+
+/// Collects what the substation selects for each event, and states it once the event has expired.
+///
+/// An empty selection is stated only if the report does not show which version was used: if the
+/// report was held, or another version was chosen.
+class SelectionLog {
+ public:
+  /// breakers must outlive this.
+  SelectionLog(const BreakerBank& breakers, std::size_t reserved_event_count);
+
+  void set_default_table(const TableId& table) { default_table_ = table; }
+  /// Call before the feeders are commanded. It allocates only beyond reserved_event_count.
+  void record_selection(const EventRecord& report, Version version,
+                        std::span<const FeederId> feeders, TimePoint now);
+  /// Moves the selections that are due to confirmations. Returns whether there were any.
+  bool queue_statements(ConfirmationQueue& confirmations, TimePoint now);
+  TimePoint get_deadline() const;
+  /// Call after the node's time has stepped.
+  void shift_times(Duration step);
+
+ private:
+  struct Entry {
+    Selection selection;
+    /// no_deadline for an entry that is free. It keeps the capacity of its feeders.
+    TimePoint due_at = no_deadline;
+  };
+
+  const BreakerBank& breakers_;
+  TableId default_table_;
+  std::vector<Entry> entries_;
+};
+
+}  // namespace ras

@@ -1,0 +1,173 @@
+// The history stores the field nodes' statements, and derives the rest from them.
+
+#include "controller/state/statements.hpp"
+
+#include "tests/controller/restoration_fixture.hpp"
+
+namespace ras {
+namespace {
+
+using namespace testing;
+
+class Statements : public Restorations {
+ protected:
+  void send_statement(SubstationId substation, const Statement& statement) {
+    send_to_controllers({Role::substation, substation},
+                        Confirmation{{}, {}, get_now(), {statement}});
+  }
+
+  void send_report(std::uint32_t side, const EventRecord& report) {
+    const NodeId detector{Role::detector, get_detector(report.id).index / 2 * 2 + side};
+    send_to_controllers(detector, Confirmation{{report}, {}, get_now()});
+    run_for(300ms);
+  }
+
+  EventRecord make_held_report(const TableId& table) const {
+    return {{find_large_contingency(), 1}, get_now(), table, timing::arrival_bound};
+  }
+
+  EventPointer get_event() const { return get_history().events.at(0); }
+};
+
+TEST_F(Statements, BothDetectorsReportsAreStoredOnceWithTheirOwnIds) {
+  const EventRecord first = make_held_report(get_history().find_active_table(get_now())->image.id);
+  EventRecord second = first;
+  second.id.sequence = 9;
+  second.detected_at += 3ms;
+  for (int repeat_index = 0; repeat_index < 2; ++repeat_index) {
+    send_report(0, first);
+    send_report(1, second);
+  }
+  restart_controllers_after(0s);
+  ASSERT_THAT(get_history().events, SizeIs(1));
+  EXPECT_THAT(get_event()->reports, ElementsAre(Field(&StoredReport::record, first),
+                                                Field(&StoredReport::record, second)));
+  EXPECT_EQ(get_history().find_alias(second.id), get_event());
+}
+
+TEST_F(Statements, SelectionIsAcknowledgedOnlyOnceItIsCommitted) {
+  event = trip_contingency(find_large_contingency());
+  const Selection selection{event, event.table.version, {}, {{targets[0], EarlierPosition::open}}};
+  const auto count_acknowledgements = [&] {
+    std::ptrdiff_t count = 0;
+    for (const Node& node : nodes) {
+      for (const Acknowledgement& sent : node.record.get_messages<Acknowledgement>()) {
+        count += std::ranges::count(sent.statements, Statement(selection));
+      }
+    }
+    return count;
+  };
+  run_for(400ms);
+  cut_links = {{0, 1}, {0, 2}, {1, 2}, {1, 0}, {2, 0}, {2, 1}};
+  send_statement(get_substation(targets[0]).index, selection);
+  run_for(3s);
+  EXPECT_EQ(count_acknowledgements(), 0);
+  cut_links.clear();
+  run_for(4s);
+  EXPECT_GT(count_acknowledgements(), 0);
+  EXPECT_THAT(get_event()->selections, ElementsAre(Field(&SelectionGroup::selection, selection)));
+  EXPECT_TRUE(is_target_open(*get_event(), targets[0]));
+}
+
+TEST_F(Statements, SubstationCannotStateAnothersFeederOrAReport) {
+  event = trip_contingency(find_large_contingency());
+  const SubstationId other = (get_substation(0).index + 1) % model.substations.size();
+  send_statement(other, Selection{event, event.table.version, {}, {{0}}});
+  send_statement(other, UncommandedOpening{0, {}, get_now()});
+  send_statement(other, event);
+  run_for(1s);
+  EXPECT_THAT(get_event()->selections, IsEmpty());
+  EXPECT_THAT(get_event()->reports, SizeIs(1));
+  EXPECT_THAT(*get_history().uncommanded_openings, IsEmpty());
+}
+
+TEST_F(Statements, ReportWithNoTableTakesTheLocalDefaultThatEmptySelectionsState) {
+  const EventRecord report = make_held_report({});
+  const TableId default_table = get_history().default_table->image.id;
+  send_report(0, report);
+  ASSERT_NE(get_event()->entry.table.version, default_version);
+  EXPECT_FALSE(summarize_event(*get_view(0), report.id)->is_version_stated);
+  send_statement(0, Selection{report, default_version, default_table});
+  run_for(300ms);
+  EXPECT_EQ(get_event()->entry.table, default_table);
+  EXPECT_TRUE(summarize_event(*get_view(0), report.id)->is_version_stated);
+
+  ASSERT_THAT(get_event()->entry.feeders, Not(IsEmpty()));
+  const FeederId predicted = get_event()->entry.feeders.back();
+  send_statement(get_substation(predicted).index,
+                 Selection{report, default_version, default_table});
+  run_for(300ms);
+  EXPECT_THAT(get_event()->entry.feeders, Not(Contains(predicted)));
+}
+
+TEST_F(Statements, EventOnALocalDefaultThatTheHistoryLacksHasNoPredictedTargets) {
+  const EventRecord report = make_held_report({});
+  send_report(0, report);
+  send_statement(0, Selection{report, default_version, {get_now() - 1s, default_version, 77}});
+  run_for(300ms);
+  EXPECT_EQ(get_event()->entry.table.version, default_version);
+  EXPECT_THAT(get_event()->entry.feeders, IsEmpty());
+}
+
+TEST_F(Statements, EmptySelectionDoesNotOutweighATrip) {
+  run_for(2s);
+  const Version newer = get_history().find_active_table(get_now())->image.id.version;
+  event = make_held_report(get_history().find_version(newer - 1)->image.id);
+  send_report(0, event);
+  send_statement(1, Selection{event, newer});
+  run_for(100ms);
+  confirm_trip(event, 0);
+  run_for(6s);
+  EXPECT_EQ(get_event()->entry.table, event.table);
+}
+
+TEST_F(Statements, ReportThatTheSubstationsUsedReplacesAPreferredOneThatNoneHeard) {
+  EventRecord preferred = make_held_report(get_history().find_active_table(get_now())->image.id);
+  preferred.power_kw = 1000;
+  EventRecord used = preferred;
+  used.detected_at += 5ms;
+  used.power_kw = 2000;
+  send_report(0, preferred);
+  send_report(1, used);
+  ASSERT_EQ(get_event()->record, preferred);
+  send_statement(0, Selection{used, used.table.version});
+  run_for(6s);
+  EXPECT_EQ(get_event()->record, used);
+  send_report(0, preferred);
+  EXPECT_EQ(get_event()->record, used);
+}
+
+TEST_F(Statements, ManualTripThatItsSubstationLostInACrashIsStoredWithTheOrdersTime) {
+  const FeederId feeder = execute(get_leader(), ShedManually{10, 5}).feeders.at(0);
+  const TimePoint ordered_by = get_now();
+  const double load_mw = grid.get_feeder_load_mw(feeder);
+  open_feeder(feeder);
+  run_for(1s);
+  const UncommandedOpening opening{feeder, {}, get_now(), false};
+  for (int repeat_index = 0; repeat_index < 2; ++repeat_index) {
+    send_statement(get_substation(feeder).index, opening);
+    run_for(300ms);
+  }
+  ASSERT_THAT(*get_history().other_trips, SizeIs(1));
+  const TripRecord& trip = get_history().other_trips->front();
+  EXPECT_EQ(trip.cause, TripCause::manual);
+  EXPECT_EQ(trip.evidence, TripEvidence::order);
+  EXPECT_THAT(trip.commanded_at, AllOf(Gt(ordered_by - 200ms), Le(ordered_by)));
+  EXPECT_NEAR(trip.load_mw, load_mw, 0.05 * load_mw);
+  run_for(4s);
+  EXPECT_THAT(restore_feeders(17s).failed_feeders, Contains(feeder));
+}
+
+TEST_F(Statements, OrderedFeederThatIsSeenToOpenWithNoCommandHasAnUnknownCause) {
+  const FeederId feeder = execute(get_leader(), ShedManually{10, 5}).feeders.at(0);
+  open_feeder(feeder);
+  send_statement(get_substation(feeder).index, UncommandedOpening{feeder, get_now(), get_now()});
+  run_for(300ms);
+  restart_controllers_after(0s);
+  EXPECT_THAT(*get_history().other_trips, IsEmpty());
+  EXPECT_THAT(*get_history().uncommanded_openings,
+              ElementsAre(Field(&StoredOpening::cause, std::nullopt)));
+}
+
+}  // namespace
+}  // namespace ras

@@ -37,6 +37,10 @@ double compute_step_response_mw(const std::string& text, double drop_pu, double 
   return rise_mw;
 }
 
+constexpr const char* gas_governor =
+    "1 'GGOV1' 1 1 0 0.05 1 0.05 -0.05 10 2 0 1 1 0.15 0.5 1.5 0.2 0.5 0 0 3 1 0.2 0.6 0 0.1 "
+    "-0.1 0 "
+    "0.01 10 0.1 0 0 4 5 99 -99 /";
 constexpr const char* hydro_governor = "10 'HYGOV' 1 0.05 0.4 5 0.05 0.2 0.2 0.7 0 1.5 1.0 0 0.1 /";
 
 TEST(GovernorModels, EachSettlesAtItsDroopOrItsLimit) {
@@ -45,9 +49,7 @@ TEST(GovernorModels, EachSettlesAtItsDroopOrItsLimit) {
        {"1 'TGOV1' 1 0.05 0.5 0.6 0 2 7 0 /", "1 'GAST' 1 0.05 0.4 0.1 3 0.6 2 1 0 0 /",
         "1 'IEESGO' 1 0.1 0 0.2 0.3 8 0.4 20 0.7 0.4 0.6 0 /", hydro_governor,
         "1 'IEEEG1' 1 0 0 20 0.1 0 0.2 1 -1 0.6 0 0.1 0.3 0 7 0.4 0 0.5 0.3 0 0 0 0 /",
-        "1 'GGOV1' 1 1 0 0.05 1 0.05 -0.05 10 2 0 1 1 0.15 0.5 1.5 0.2 0.5 0 0 3 1 0.2 0.6 0 0.1 "
-        "-0.1 0 "
-        "0.01 10 0.1 0 0 4 5 99 -99 /"}) {
+        gas_governor}) {
     EXPECT_NEAR(compute_step_response_mw(text, 0, 10), 0, 1e-9) << text;
     EXPECT_NEAR(compute_step_response_mw(text, 0.002, 600), 4, 0.01) << text;
     EXPECT_NEAR(compute_step_response_mw(text, 0.02, 600), 10, 0.01) << text;

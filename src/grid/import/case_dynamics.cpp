@@ -39,11 +39,13 @@ struct SimulatedLoss {
 };
 
 /// response gives the inertia and the damping.
-SimulatedLoss simulate_loss(std::vector<SimulatedUnit> units, const FrequencyResponse& response,
-                            double nominal_hz, double loss_mw) {
+SimulatedLoss simulate_loss(std::span<const SimulatedUnit> initial_units,
+                            const FrequencyResponse& response, double nominal_hz, double loss_mw) {
   constexpr double recovered_share = 0.85;
   const auto steps_per_sample =
       std::lround(std::chrono::duration<double>(sample_period).count() / governor_step_s);
+  // Each governor keeps its state, so the simulation needs copies.
+  std::vector<SimulatedUnit> units(initial_units.begin(), initial_units.end());
   SimulatedLoss result{loss_mw};
   double drop_hz = 0;
   double rate_hz_per_s = 0;

@@ -87,6 +87,7 @@ void find_embedded_dc_lines(ImportedGrid& grid, const GridCase& source) {
   std::vector<std::string> items;
   for (const std::vector<std::uint32_t>& terminals : source.dc_lines) {
     std::vector<std::string_view> names;
+    names.reserve(terminals.size());
     for (const std::uint32_t terminal : terminals) {
       names.push_back(source.buses[source.generators[terminal].bus].name);
     }

@@ -3,6 +3,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "grid/import/psse/raw_reader.hpp"
 
 namespace ras {

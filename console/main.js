@@ -114,7 +114,7 @@ function resumeSession() {
     "The previous controller failed, and your session could not be moved to this one. Log in again.";
   return openSession()
     .catch((error) => (ticket ? openSession({ failover_ticket: ticket }) : Promise.reject(error)))
-    .catch(() => requestLogin(pageElement, reason));
+    .catch((error) => requestLogin(pageElement, error.status === 503 ? error.message : reason));
 }
 
 async function logOut() {

@@ -62,6 +62,9 @@ The deterministic simulator exchanges, awaits and counts the signatures, but doe
 | From a push to its activation: median; tenth percentile | 1,027; 795 ms | 1,026; 777 ms |
 | CPU seconds of three runs | 65.4, 61.5, 70.2 | 66.4, 62.3, 70.9 |
 
+Two of those seeds broke a promise with individual keys, and none with the shared one. Both restart the whole scheme on a wrong clock, and the runs' schedules differ from the first table on. On 70 more seeds,
+the same one failed under both schemes, and 82 and 83 of 1,162 episodes ended insecure.
+
 **This is not Byzantine consensus.** Followers sign what the leader has put in their logs. A stolen controller key can still disrupt the controllers, or commit a false table through them. It can no longer act on a substation without leaving that in a majority's log.
 
 ## Signed reports

@@ -24,6 +24,8 @@ import numpy as np
 
 MAX_EXCESS_HZ = 0.03
 TRIP_TIME_S = 1.0
+# Over the last 30 steps, which are one second.
+MAX_FINAL_FALL_HZ = 0.001
 # The compared drops, as shares of the one to the security limit.
 DROP_SHARES = (0.25, 0.5, 1.0)
 # The shares of active load that are constant impedance, current and power.
@@ -136,7 +138,10 @@ def simulate_nadir_hz(loss: Loss, load_model: str, duration_s: float) -> float |
     models = [model for model in (system.GENROU, system.GENCLS) if model.n > 0]
     speeds = np.hstack([system.dae.ts.x[:, model.omega.a] for model in models])
     weights = np.hstack([model.M.v * model.u.v for model in models])
-    return float(loss.nominal_hz * np.average(speeds, axis=1, weights=weights).min())
+    frequencies_hz = loss.nominal_hz * np.average(speeds, axis=1, weights=weights)
+    if frequencies_hz[-1] < frequencies_hz[:-30].min() - MAX_FINAL_FALL_HZ:
+        print(f"{loss.raw_file}: still falling at the end; raise --duration-s", file=sys.stderr)
+    return float(frequencies_hz.min())
 
 
 def main() -> int:

@@ -101,6 +101,8 @@ def test_held_upgrade_is_rolled_back_with_nothing_lost(scheme):
     for node in CONTROLLERS[1:]:
         scheme.replace_node(node, is_upgraded=True)
     assert scheme.read_upgrade("hold", "-m", "Trial week")["state"] == "held"
+    change["grid"]["generators"][-1]["governor_gain_mw_per_hz"] = 50
+    assert "governor data" in ApiConnection(scheme).send_request("PUT", "/model", change)[1]
     for node in FIELD_NODES:
         scheme.replace_node(node, is_upgraded=True)
     check_loss(scheme, 0)

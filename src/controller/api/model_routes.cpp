@@ -196,6 +196,13 @@ Reply change_model(Context& context, const Request& request) {
         request.get_history().format_level < FormatLevel::level_1) {
       throw InputError("a substation with is_ems_only needs the upgrade to have finished");
     }
+    // The previous release, which can still be reinstalled, would give every unit one droop.
+    if (request.get_history().format_level < FormatLevel::level_1 &&
+        std::ranges::any_of(grid->generators, [](const Generator& unit) {
+          return unit.governor_gain_mw_per_hz || unit.governor_max_mw || unit.governor_min_mw;
+        })) {
+      throw InputError("a generator with its own governor data needs the upgrade to have finished");
+    }
     change.content = encode_model(*grid);
     change.settings = {settings_revision, settings};
     // A model for which no table can be computed must fail here, and not on every controller.

@@ -6,8 +6,8 @@
 
 #include "grid/element_names.hpp"
 #include "grid/import/case_derivation.hpp"
+#include "grid/import/radial_infeeds.hpp"
 #include "grid/power_flow.hpp"
-#include "grid/radial_lines.hpp"
 #include "grid/scheme_design.hpp"
 
 namespace ras {
@@ -123,24 +123,17 @@ class ContingencySelector {
     return base_mw_[candidate.element] > 0 ? branch.to_bus : branch.from_bus;
   }
 
-  /// A single unit's own transformer is no such line: its trip is that unit's contingency.
   void mark_radial_infeeds(std::vector<Candidate>& candidates) const {
-    GridModel all_monitored{
-        .buses = model_.buses, .branches = model_.branches, .generators = model_.generators};
+    std::vector<std::uint32_t> branches;
     for (const Candidate& candidate : candidates) {
-      all_monitored.contingencies.push_back({{}, candidate.kind, candidate.element});
+      if (candidate.kind == ContingencyKind::line) {
+        branches.push_back(candidate.element);
+      }
     }
-    const RadialLines radial_lines(all_monitored, base_.get_topology().branches);
-    for (const ContingencyId line : radial_lines.get_lines()) {
-      Candidate& candidate = candidates[line];
-      const auto covers_line = [&](const Generator& unit) {
-        return unit.is_in_service && unit.output_mw > candidate.power_mw - 1e-3 &&
-               radial_lines.is_bus_behind(unit.bus, line);
-      };
-      const auto [from, to] = get_ends(candidate);
+    const std::set<std::uint32_t> infeeds = find_radial_infeeds(model_, base_mw_, branches);
+    for (Candidate& candidate : candidates) {
       candidate.is_radial_infeed =
-          radial_lines.get_direction(line) * base_mw_[candidate.element] > 0 &&
-          (from != to || std::ranges::none_of(model_.generators, covers_line));
+          candidate.kind == ContingencyKind::line && infeeds.contains(candidate.element);
     }
   }
 

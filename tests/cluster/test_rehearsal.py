@@ -5,7 +5,7 @@ import shutil
 import subprocess
 
 import pytest
-from cluster_support import BIN_DIRECTORY, REPOSITORY, run_ras_sim
+from cluster_support import BIN_DIRECTORY, REPOSITORY, run_and_audit, run_ras_sim
 
 SCENARIO = """duration_s = 3
 [grid]
@@ -51,8 +51,7 @@ def read_opened_feeders(output):
 def test_a_rehearsal_sheds_as_commissioned_and_shares_nothing(examples, tmp_path):
     deployment, output = examples / "deployment", tmp_path / "output"
     before = read_files(deployment)
-    result = run_ras_sim("run", examples / "scenario.toml", "-o", output)
-    assert result.returncode == 0, result.stdout + result.stderr
+    run_and_audit(output, "run", examples / "scenario.toml", "-o", output)
     assert read_opened_feeders(output) == {"Old Town"}
     assert read_files(deployment) == before
 
@@ -82,9 +81,9 @@ def test_a_later_model_with_a_retired_substation_and_later_settings(examples, tm
     (examples / "settings.json").write_text(json.dumps(settings))
     keys = 'case = "model.json"\nsettings = "settings.json"'
     (examples / "scenario.toml").write_text(SCENARIO.format(keys))
-    result = run_ras_sim("run", examples / "scenario.toml", "-o", tmp_path / "output")
-    assert result.returncode == 0, result.stdout + result.stderr
-    assert read_opened_feeders(tmp_path / "output") == {"Harbour"}
+    output = tmp_path / "output"
+    run_and_audit(output, "run", examples / "scenario.toml", "-o", output)
+    assert read_opened_feeders(output) == {"Harbour"}
 
 
 @pytest.mark.parametrize("output", ["deployment/nodes/controller-0", "deployment/new/", "."])

@@ -25,7 +25,8 @@ and a name does not tell them from a governor.
 - **Load damping must be 0.** A DYR file without load models has none, and the default of 1 would have been a credit that ANDES does not give.
 - **The remaining error is the loads' dependence on voltage.** With no margin, Nordic 44 at its limit was 0.060 Hz below ANDES with constant-power loads, and 0.138 Hz with
   constant impedance. That relief depends on where the unit trips, and the file does not state the load model, so it gets no credit.
-- **The margin is 2% of the drop.** No measured loss needed one. It covers network losses that rise after a trip, and costs 0.016 Hz at the limit.
+- **WECC 179 misses the aim of 0.1 Hz for the same reason.** With no margin, a loss of 2,084 MW was 0.040 Hz below ANDES with constant-current loads, and one of 4,995 MW was 0.201 Hz below.
+- **The margin is 2% of the drop.** No measured loss needed one, so it was not tuned to any case. It covers network losses that rise after a trip, and costs 0.016 Hz at the limit.
 - **ANDES 1.10 did not solve Nordic 44.** My first guess, several machines on one bus, was not the cause, and neither were the line shunts that it ignores. It takes a line's impedance to be on
   100 MVA, and that case has a base of 1,000. The script corrects all three.
 

@@ -88,14 +88,15 @@ with the model, so units would need a reserved range that makes bitmaps sparse. 
 
 | message or record | change | bytes |
 | --- | --- | --- |
-| Common section, next format | A list of actuators `{kind, element, substation, step_kw, lost_headroom, own contingency}`, each contingency's indices into it, and `max_generation_trip_kw`. The first phase of the rule needs only this section, which every node has. | about 12 for each armed unit and 2 for each use: 5 KB for 200 units and 1,200 uses, before compression |
+| Common section, format 5 (done) | A list of units `{generator, substation, output_kw, supply, loss, own contingency}`, each contingency's indices into it, and `max_generation_trip_kw`. The first phase of the rule needs only this section, which every node has. A table with no units keeps format 4. | 9 KB more on stressed case1354pegase with 300 contingencies |
 | `EventRecord` | Append `optional<EventId> commanded_by`, in a commanded unit's own loss report, for a substation that missed that event. | 10 |
 | `TripRecord` | Append `ActuatorKind kind`; `feeder` is then the element. A feeder's record omits it (`min_field_count`), which keeps the echo equal. | 1 |
 | `BreakerOrder`, `TripOrder` | Append `units`, for the replacement of a jammed one. Never in a close. | 1, and 3 for each |
 | `TargetBitmap` | Nothing: no unit trips without a live table. | 0 |
-| `Settings`, `StoredEvent`, `PrefixEntry` | Append the trippable units, the cap, and the selected units. | |
+| `GridModel`, `Settings` (done) | The register and the cap are part of the model, since they name its generators and change with a contract. The settings append `inhibited_units`. | |
+| `StoredEvent`, `PrefixEntry` | Append the selected units. | |
 
-**Gating.** The leader refuses settings with trippable units below L, so no table has any. **Mixed:** an old substation refuses the section, is degraded, and the planner arms none of its units. It ignores `units` in an order.
+**Gating.** The leader refuses a model with trippable units below L, so no table has any. **Mixed:** an old substation refuses the section, is degraded, and the planner arms none of its units. It ignores `units` in an order.
 An old detector omits `commanded_by`; substations that know the earlier event drop the report anyway.
 
 ## 3. Leases

@@ -16,21 +16,11 @@ namespace fs = std::filesystem;
 /// Shows that the subdirectories were made by a run, so that they may be removed.
 constexpr const char* marker_name = ".ras-sim";
 
-constexpr std::array output_file_names = {"acknowledgements.jsonl",
-                                          "alarms.jsonl",
-                                          "breakers.jsonl",
-                                          "detections.jsonl",
-                                          "drops.jsonl",
-                                          "episodes.jsonl",
-                                          "feeders.jsonl",
-                                          "frequency.jsonl",
-                                          "log.jsonl",
-                                          "paths.jsonl",
-                                          "physics.jsonl",
-                                          "reports.jsonl",
-                                          "stalls.jsonl",
-                                          "steps.jsonl",
-                                          "versions.jsonl"};
+constexpr std::array output_file_names = {
+    "acknowledgements.jsonl", "actuators.jsonl", "alarms.jsonl",   "breakers.jsonl",
+    "detections.jsonl",       "drops.jsonl",     "episodes.jsonl", "feeders.jsonl",
+    "frequency.jsonl",        "log.jsonl",       "paths.jsonl",    "physics.jsonl",
+    "reports.jsonl",          "stalls.jsonl",    "steps.jsonl",    "versions.jsonl"};
 constexpr std::array other_result_names = {"cluster",     "tables",       "cluster.json",
                                            "grid.json",   "report.html",  "run.json",
                                            "summary.txt", "summary.json", "control.socket"};

@@ -223,7 +223,12 @@ type EventTotals = {
   status_counts: Record<string, number>;
   latency_ms: number | null;
 };
-type UnderfrequencyShed = { started_at_us: number; feeders: number[]; load_mw: number };
+type UnderfrequencyShed = {
+  cause: "underfrequency" | "frequency_loop";
+  started_at_us: number;
+  feeders: number[];
+  load_mw: number;
+};
 type Target = {
   feeder: number;
   feeder_name: string;

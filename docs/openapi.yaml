@@ -740,7 +740,7 @@ paths:
 
   /underfrequency-sheds:
     get:
-      summary: Each run of under-frequency trips with no gap of over 10 s
+      summary: Each run of trips by the under-frequency stages, or by the frequency loop, with no gap of over 10 s
       x-role: viewer
       parameters:
         - $ref: "#/components/parameters/limit"
@@ -757,7 +757,7 @@ paths:
                     type: array
                     items:
                       type: object
-                      properties: {started_at_us: {type: integer}, ended_at_us: {type: integer}, feeders: {type: array, items: {type: integer}}, load_mw: {type: number}}
+                      properties: {cause: {enum: [underfrequency, frequency_loop]}, started_at_us: {type: integer}, ended_at_us: {type: integer}, feeders: {type: array, items: {type: integer}}, load_mw: {type: number}}
                   next_cursor: *cursor
         default: *error
 
@@ -1442,7 +1442,7 @@ components:
         openings:
           type: array
           description: Everything that opened in the episode, by cause. Trips that name no event count until 30 s after its last event, or until the next episode.
-          items: {type: object, properties: {cause: {enum: [table, default, makeup, underfrequency, manual, cause_unknown]}, feeders: *ids, load_mw: {type: number}}}
+          items: {type: object, properties: {cause: {enum: [table, default, makeup, underfrequency, manual, frequency_loop, cause_unknown]}, feeders: *ids, load_mw: {type: number}}}
         targets:
           type: array
           items:
@@ -1486,7 +1486,7 @@ components:
         feeder: {type: integer}
         event_id: {type: [string, "null"]}
         version: {type: integer}
-        cause: {enum: [table, default, makeup, underfrequency, manual]}
+        cause: {enum: [table, default, makeup, underfrequency, manual, frequency_loop]}
         outcome: {enum: [tripped, breaker_failed]}
         commanded_at_us: {type: integer}
         load_mw: {type: number}

@@ -70,7 +70,7 @@ function renderEpisode({ episode }) {
 function renderOpenings(grid, { openings }) {
   const totalMw = openings.reduce((sum, opening) => sum + opening.load_mw, 0);
   const rows = openings.map(({ cause, feeders, load_mw: loadMw }) => [
-    createCell(cause, cause === "underfrequency" && "critical"),
+    createCell(cause, ["underfrequency", "frequency_loop"].includes(cause) && "critical"),
     formatMw(loadMw),
     createElement(
       "details",
@@ -89,6 +89,7 @@ function renderOpenings(grid, { openings }) {
 function renderReport(grid, event) {
   const missingLabel = event.is_test ? "Not confirmed" : "Not tripped";
   const stages = event.openings.find((opening) => opening.cause === "underfrequency");
+  const loop = event.openings.find((opening) => opening.cause === "frequency_loop");
   // A make-up serves the whole episode, whichever event its commands name.
   const makeupMw = event.targets
     .filter((target) => target.status === "tripped" && target.trip?.cause === "makeup")
@@ -109,6 +110,7 @@ function renderReport(grid, event) {
       ...(event.is_test
         ? []
         : createLoadFigures(event.added_entry_mw, Math.max(0, event.tripped_mw - makeupMw))),
+      loop && createFigure("Frequency loop", formatMw(loop.load_mw), "critical"),
       stages && createFigure("Under-frequency stages", formatMw(stages.load_mw), "critical"),
       makeupMw > 0 && createFigure("Make-up for the episode", formatMw(makeupMw)),
       event.withheld_mw > 0 && createFigure("Relief withheld", formatMw(event.withheld_mw)),

@@ -63,18 +63,19 @@ export function createUnderfrequencyPage({ grid }, cursor) {
   return createLivePage("Under-frequency sheds", async () => {
     /** @type {List<UnderfrequencyShed>} */
     const sheds = await readPage("/underfrequency-sheds", cursor);
-    const rows = sheds.items.map(({ started_at_us: startedAtUs, feeders, load_mw: loadMw }) => [
-      formatTime(startedAtUs),
-      formatMw(loadMw),
-      feeders.length,
+    const rows = sheds.items.map((shed) => [
+      formatTime(shed.started_at_us),
+      shed.cause === "frequency_loop" ? "Frequency loop" : "Stages",
+      formatMw(shed.load_mw),
+      shed.feeders.length,
       createElement(
         "div",
         { class: "lines" },
-        feeders.map((id) => formatFeeder(grid, id)).join("\n"),
+        shed.feeders.map((id) => formatFeeder(grid, id)).join("\n"),
       ),
     ]);
     return [
-      createTable(["Started", "Load", "Count", "Feeders"], rows, "None is recorded."),
+      createTable(["Started", "By", "Load", "Count", "Feeders"], rows, "None is recorded."),
       createPageLinks("underfrequency", cursor, sheds),
     ];
   });

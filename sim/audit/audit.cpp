@@ -72,7 +72,8 @@ Findings check_promises(const RunRecords& run) {
   for (const auto check :
        {check_versions, check_trip_deadlines, check_reports, check_commands, check_shed_totals,
         check_makeups, check_degraded_operation, check_default_sheds, check_history, check_outcomes,
-        check_overfrequency, check_units, check_warnings, check_expectations, check_completeness}) {
+        check_overfrequency, check_frequency_loop, check_units, check_warnings, check_expectations,
+        check_completeness}) {
     check({run, sheds, findings});
   }
   return findings;

@@ -31,6 +31,7 @@ Expectations measure_expected_values(const RunRecords& run) {
           {"max_default_mw", outcome.shed_mw["default"]},
           {"max_makeup_mw", outcome.shed_mw["makeup"]},
           {"max_underfrequency_mw", outcome.shed_mw["underfrequency"]},
+          {"max_frequency_loop_mw", outcome.shed_mw["frequency_loop"]},
           {"max_manual_mw", outcome.shed_mw["manual"]}};
 }
 

@@ -113,7 +113,9 @@ void check_makeup(const Audit& audit, const Makeup& makeup) {
                table.sum_load_mw(compute_entry(table, makeup.sheds.back().open_losses)));
   // The stages act on their own, but a make-up must count those that had picked up before it.
   double open_mw =
-      run.sum_underfrequency_mw({makeup.sheds.front().loss->time, makeup.commands.to + 100ms});
+      run.sum_underfrequency_mw({makeup.sheds.front().loss->time, makeup.commands.to + 100ms}) +
+      run.sum_opened_mw("frequency_loop",
+                        {makeup.sheds.front().loss->time, makeup.commands.to - measurement_age});
   double load_error_mw = 0;
   for (const ExpectedShed& shed : makeup.sheds) {
     for (const Command* const trip : run.trips[shed.loss->index]) {

@@ -63,6 +63,8 @@ void check_history(const Audit& audit);
 void check_outcomes(const Audit& audit);
 /// P9, and the part of P8 that forbids a reclose without a cause.
 void check_overfrequency(const Audit& audit);
+/// The part of P8 that forbids a needless shed by the frequency loop.
+void check_frequency_loop(const Audit& audit);
 
 /// P1, P2, P4, P5 and P8 for units, and the cap on generation.
 void check_units(const Audit& audit);

@@ -186,11 +186,10 @@ bool RunRecords::is_automatic_reclose(const Command& command) const {
   return latest != losses.rend() && latest->restored_at > command.time;
 }
 
-double RunRecords::sum_underfrequency_mw(Interval interval) const {
+double RunRecords::sum_opened_mw(std::string_view cause, Interval interval) const {
   double total_mw = 0;
   for (const Command& command : commands | std::views::join) {
-    if (command.has_operated && interval.contains(command.time) &&
-        command.cause == "underfrequency") {
+    if (command.has_operated && interval.contains(command.time) && command.cause == cause) {
       total_mw += command.load_mw;
     }
   }

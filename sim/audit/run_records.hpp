@@ -103,6 +103,8 @@ struct Command {
   std::vector<Version> alternative_versions;
   std::string cause;
 
+  /// By a stage or by the frequency loop.
+  bool is_frequency_trip() const { return cause == "underfrequency" || cause == "frequency_loop"; }
   /// A substation's own make-up, which has no table's entry as its bound.
   bool is_default_makeup() const { return cause == "makeup" && version == 0; }
   /// Whether a make-up order of the leader opened the breaker.
@@ -271,7 +273,10 @@ struct RunRecords {
   TimePoint find_open_time(FeederId feeder, TimePoint from) const;
   /// Whether the command closed a feeder before any restoration had followed its loss.
   bool is_automatic_reclose(const Command& command) const;
-  double sum_underfrequency_mw(Interval interval) const;
+  double sum_opened_mw(std::string_view cause, Interval interval) const;
+  double sum_underfrequency_mw(Interval interval) const {
+    return sum_opened_mw("underfrequency", interval);
+  }
   /// The extremes of the samples in the interval, and of the last one before it.
   Outcome find_extremes(Interval interval) const;
 };

@@ -309,7 +309,8 @@ void check_episode(const Audit& audit, Episode episode) {
 
   const double lower_mw =
       own_mw + shed_mw["default"] +
-      run.sum_underfrequency_mw({first.time, episode.back().loss->time + makeup_time});
+      run.sum_underfrequency_mw({first.time, episode.back().loss->time + makeup_time}) +
+      run.sum_opened_mw("frequency_loop", {first.time, episode.back().loss->time + makeup_time});
   const double shortfall_mw = totals.due_mw - lower_mw - totals.get_tolerance_mw();
   audit.findings.check("P5 lower bound",
                        {shortfall_mw <= 0,

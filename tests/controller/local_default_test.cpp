@@ -39,10 +39,11 @@ TEST_F(LocalDefaults, OneThatWasStoredAsAnArmingTableIsReplacedOnce) {
   EXPECT_EQ(get_history().find_newest_table()->image.header.default_table, replacement->image.id);
 }
 
-TEST_F(LocalDefaults, OneWithoutTheDataOfTheMakeupIsReplaced) {
+TEST_F(LocalDefaults, OneWithoutTheDataOfTheFrequencyLoopIsReplaced) {
   ComputedTable earlier = decode_stored_table(*provisioned_default);
   LocalDefault local_default = earlier.local_default.value_or(LocalDefault{});
   const std::int32_t inertia = std::exchange(local_default.common.inertia_kw_s_per_hz, 0);
+  local_default.common.secure_deficit_kw = 0;
   ASSERT_GT(inertia, 0);
   earlier.local_default = local_default;
   provisioned_default = std::make_shared<const StoredTable>(make_stored_table(earlier, {}, {}, 0));
@@ -52,6 +53,7 @@ TEST_F(LocalDefaults, OneWithoutTheDataOfTheMakeupIsReplaced) {
   run_until_armed();
   const auto replacement = decode_stored_table(*get_history().default_table).local_default;
   EXPECT_EQ(replacement.value_or(LocalDefault{}).common.inertia_kw_s_per_hz, inertia);
+  EXPECT_GT(replacement.value_or(LocalDefault{}).common.secure_deficit_kw, 0);
 }
 
 TEST_F(LocalDefaults, OneOfAnEarlierProvisioningIsComputedAgainOnce) {

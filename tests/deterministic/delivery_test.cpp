@@ -133,7 +133,7 @@ step = [
   EXPECT_KNOWN_BUG(latency <= 100ms);
 }
 
-TEST(KnownBug, LossAtASiteWithoutDetectorsIsShedBeforeTheStages) {
+TEST(FrequencyLoop, LossAtASiteWithoutDetectorsIsShedBeforeTheStages) {
   const SimulatedRun run = simulate_small_scenario(R"(
 duration_s = 12
 step = [
@@ -142,7 +142,10 @@ step = [
 ])");
   const auto& commands = run.records.at("breakers");
   ASSERT_FALSE(commands.empty());
-  EXPECT_KNOWN_BUG(commands.front().at("cause") != "underfrequency");
+  for (const auto& command : commands) {
+    EXPECT_EQ(command.at("cause"), "frequency_loop");
+  }
+  EXPECT_TRUE(run.findings.physical_outcome.is_secure());
 }
 
 }  // namespace

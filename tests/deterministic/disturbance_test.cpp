@@ -77,12 +77,14 @@ TEST(KnownBug, RunDownOfTheLargestImportNeedsNoReclose) {
   EXPECT_KNOWN_BUG(run.findings.rules["P8 ordered reclose"].checked == 0);
 }
 
-TEST(KnownBug, LocalSwingReclosesNoRelief) {
+TEST(Disturbance, LocalSwingReclosesNoRelief) {
   SimulatedRun run = simulate_disturbance(10, R"(
   {at_s = 1, action = "trip", contingencies = [8]},
   {at_s = 1, action = "oscillate", amplitude_hz = 0.5, period_s = 1, duration_s = 8})");
   ASSERT_GT(run.findings.physical_outcome.shed_mw["table"], 0);
-  EXPECT_KNOWN_BUG(run.findings.rules["P8 ordered reclose"].violated == 0);
+  for (const auto& command : run.records["breakers"]) {
+    EXPECT_EQ(command.at("command"), "trip");
+  }
 }
 
 }  // namespace

@@ -112,8 +112,14 @@ TEST(KnownSeed, NoMakeupFollowsAnEntryThatOpenedAndThatACrewClosed) {
   EXPECT_TRUE(is_shed_bounded(151000062, FaultMix::broad));
 }
 
-TEST(KnownSeed, DefaultMakeupAfterACrewsCloseStaysWithinItsBound) {
-  EXPECT_KNOWN_BUG(is_shed_bounded(151000460, FaultMix::focused, "P6 default make-up"));
+TEST(KnownSeed, NoMakeupFollowsADefaultsShedThatCrewsHaveClosed) {
+  SimulatedRun run =
+      simulate_scenario(parse_scenario(generate_scenario(151000460, FaultMix::focused)));
+  EXPECT_GT(run.findings.rules["P6 default upper bound"].checked, 0);
+  for (const char* const rule :
+       {"P6 default upper bound", "P6 default make-up", "P8 needed frequency loop"}) {
+    EXPECT_EQ(run.findings.rules[rule].violated, 0) << rule;
+  }
 }
 
 }  // namespace

@@ -220,7 +220,7 @@ step = [
   {at_s = 6, action = "trip", contingencies = [0]},
 ])");
   const double nadir_hz = run.records["physics"].at(0).at("min_frequency_hz");
-  EXPECT_KNOWN_BUG(nadir_hz > 48.8);
+  EXPECT_GT(nadir_hz, 48.8);
 }
 
 /// Whether any controller ends with shed_incomplete, after a loss at trip_time_s with no quorum.

@@ -19,7 +19,7 @@ struct OutcomeLimits {
   audit::LimitCounts max_episodes;
   std::size_t max_excursion_count;
   double max_shed_mw;
-  /// The make-ups and the under-frequency stages.
+  /// The make-ups, the frequency loop and the under-frequency stages.
   double max_backup_mw;
 };
 
@@ -39,7 +39,9 @@ TEST_P(FixedSeeds, StayWithinTheirOutcomeLimits) {
   EXPECT_LE(total.episodes.overloaded, limits.max_episodes.overloaded);
   EXPECT_LE(total.excursions.sum_counts(), limits.max_excursion_count);
   EXPECT_LE(total.sum_shed_mw(), limits.max_shed_mw);
-  EXPECT_LE(total.shed_mw["makeup"] + total.shed_mw["underfrequency"], limits.max_backup_mw);
+  EXPECT_LE(
+      total.shed_mw["makeup"] + total.shed_mw["underfrequency"] + total.shed_mw["frequency_loop"],
+      limits.max_backup_mw);
 }
 
 INSTANTIATE_TEST_SUITE_P(

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <functional>
 #include <map>
+#include <numbers>
 
 #include "base/time_units.hpp"
 
@@ -83,6 +84,28 @@ TEST_F(OverfrequencyRelayTest, IgnoresARiseThatEndsWithinTheLimit) {
   shed_all_feeders();
   EXPECT_THAT(record_close_times([](double time_s) { return 51.4 - 1.4 * std::exp(-time_s / 2); }),
               IsEmpty());
+}
+
+TEST_F(OverfrequencyRelayTest, IgnoresALocalSwingOnASafeSurplus) {
+  shed_all_feeders();
+  for (double period_s = 0.5; period_s <= 5; period_s *= 1.1) {
+    for (const double amplitude_hz : {-0.2, 0.2}) {
+      EXPECT_THAT(record_close_times([=](double time_s) {
+                    return 50.7 - 0.7 * std::exp(-time_s / 2) +
+                           amplitude_hz * std::sin(2 * std::numbers::pi * time_s / period_s);
+                  }),
+                  IsEmpty())
+          << period_s << " s, " << amplitude_hz << " Hz";
+    }
+  }
+}
+
+TEST_F(OverfrequencyRelayTest, PhaseJumpDoesNotBlockIt) {
+  shed_all_feeders();
+  const auto close_times = record_close_times(
+      [](double time_s) { return get_steep_rise_hz(time_s) + (time_s == 0.25 ? 2 : 0); });
+  ASSERT_THAT(close_times, testing::SizeIs(6));
+  EXPECT_LE(close_times.at(0), 1250ms);
 }
 
 TEST_F(OverfrequencyRelayTest, IgnoresAFailedTransducer) {

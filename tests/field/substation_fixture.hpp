@@ -57,6 +57,7 @@ class SubstationTest : public FieldFixture {
     common.inertia_kw_s_per_hz = 20'000;
     common.min_nadir_millihertz = 49'000;
     common.first_stage_millihertz = 48'800;
+    common.secure_deficit_kw = 6'000;
     DefaultSubstation substation{0, 20'000, 8'000, 500, {}, {{1, {1'000, 3'000}}}};
     for (FeederId feeder = 0; feeder < 9; ++feeder) {
       substation.feeders.push_back({feeder, 2'000});

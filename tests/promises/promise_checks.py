@@ -11,6 +11,8 @@ from run_model import MAX_RELAY_DELAY_US, OVERLAP_US, TABLE_LIFE_US, TRIP_DEADLI
 from run_records import Violation, group_records, validate_files
 
 FIRST_UNDERFREQUENCY_STAGE_HZ = 48.8
+FREQUENCY_LOOP_PICKUP_HZ = 49.5
+FREQUENCY_CAUSES = ("underfrequency", "frequency_loop")
 MAX_FREQUENCY_PU = 1.03
 
 
@@ -111,7 +113,7 @@ def check_at_most_once(run):
             if command["command"] == "close":
                 if command["operated"]:
                     reclosed |= commanded
-            elif command["cause"] != "underfrequency":
+            elif command["cause"] not in FREQUENCY_CAUSES:
                 event_id = command["event_id"]
                 if event_id in reclosed or (command["operated"] and event_id in operated):
                     yield Violation("P4", "repeated trip", str(command))
@@ -129,7 +131,7 @@ def find_underfrequency_trips(run, episode):
     return [
         trip
         for trip in run.trips
-        if trip["cause"] == "underfrequency"
+        if trip["cause"] in FREQUENCY_CAUSES
         and trip["operated"]
         and start_us <= trip["time_us"] < end_us
     ]
@@ -218,6 +220,9 @@ def check_real_causes(run):
     for trip in run.trips:
         if trip["cause"] == "underfrequency":
             if min(frequencies_hz, default=0) > FIRST_UNDERFREQUENCY_STAGE_HZ:
+                yield Violation("P8", "trip without an under-frequency", str(trip))
+        elif trip["cause"] == "frequency_loop":
+            if min(frequencies_hz, default=0) > FREQUENCY_LOOP_PICKUP_HZ:
                 yield Violation("P8", "trip without an under-frequency", str(trip))
         elif trip["time_us"] <= run.detections.get(trip["event_id"], trip)["time_us"]:
             yield Violation("P8", "trip without an event", str(trip))

@@ -162,6 +162,9 @@ ComputedTable compute_default_table(const GridModel& model, const Settings& sett
   const std::vector<StudiedLoad> levels = solve_load_range(model, settings, checked_level_count);
   LocalDefault local_default = plan_default(model, settings, levels, options);
   add_returned_lines(model, settings, options, local_default);
+  if (!uses_level_1_rule) {
+    local_default.common.secure_deficit_kw = 0;
+  }
 
   ComputedTable computed{
       make_nominal_table(local_default),

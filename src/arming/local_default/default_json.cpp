@@ -11,7 +11,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DefaultCommon, headroom_kw, stack_kw, light_l
                                    peak_load_permille, nominal_millihertz, stiffness_kw_per_hz,
                                    relief_decay_ms, contingencies, reclose_window_ms,
                                    reclose_lead_ms, inertia_kw_s_per_hz, min_nadir_millihertz,
-                                   first_stage_millihertz)
+                                   first_stage_millihertz, secure_deficit_kw)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DefaultFeeder, feeder, nominal_kw)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DefaultQuota, contingency, amounts_kw)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DefaultSubstation, substation, start_kw, share_kw,

@@ -116,6 +116,9 @@ DefaultCommon make_common(const GridModel& model, const Settings& settings,
       .inertia_kw_s_per_hz = std::max(1, convert_to_default_kw(response.inertia_mw_s_per_hz)),
       .min_nadir_millihertz = round_value(1000 * compute_min_nadir_hz(model.frequency)),
       .first_stage_millihertz = round_value(1000 * model.frequency.get_first_stage_hz())};
+  const double secure_drop_hz = model.frequency.nominal_hz - compute_min_nadir_hz(model.frequency);
+  common.secure_deficit_kw =
+      std::max(1, convert_to_default_kw(compute_max_loss_mw(response, secure_drop_hz)));
   for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
     common.contingencies.push_back(describe_contingency(model, settings, radial_lines, levels, id,
                                                         get_contingency_state(live, id)));

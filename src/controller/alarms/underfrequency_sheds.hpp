@@ -4,8 +4,9 @@
 
 namespace ras {
 
-/// Under-frequency trips with no gap of over 10 s between them.
+/// The trips of the stages, or of the frequency loop, with no gap of over 10 s between them.
 struct UnderfrequencyShed {
+  TripCause cause = TripCause::underfrequency;
   TimePoint started_at{};
   TimePoint ended_at{};
   /// In the order of their trips.
@@ -16,7 +17,7 @@ struct UnderfrequencyShed {
 /// Oldest first.
 std::vector<UnderfrequencyShed> list_underfrequency_sheds(const History& history);
 
-/// underfrequency_shed, while a feeder that a stage has opened is still open.
+/// underfrequency_shed and frequency_loop_shed, each while a feeder with its cause is still open.
 void add_underfrequency_alarm(const ControllerContext& context, TimePoint now,
                               std::vector<Alarm>& alarms);
 

@@ -96,10 +96,12 @@ Reply list_underfrequency_records(Context& /*context*/, const Request& request) 
   const std::vector<UnderfrequencyShed> sheds = list_underfrequency_sheds(request.get_history());
   Paginator<UnderfrequencyShed> paginator(request);
   for (const UnderfrequencyShed& shed : sheds) {
-    paginator.add_item(make_sort_key(shed.started_at, 0), shed);
+    paginator.add_item(make_sort_key(shed.started_at, shed.cause == TripCause::frequency_loop),
+                       shed);
   }
   return paginator.make_page([](const UnderfrequencyShed& shed) {
-    return Json{{"started_at_us", to_microseconds(shed.started_at)},
+    return Json{{"cause", to_string(shed.cause)},
+                {"started_at_us", to_microseconds(shed.started_at)},
                 {"ended_at_us", to_microseconds(shed.ended_at)},
                 {"feeders", shed.feeders},
                 {"load_mw", round_mw(shed.load_mw)}};

@@ -11,7 +11,6 @@
 #include "controller/estimation/state_estimator.hpp"
 #include "controller/tables/default_calculation.hpp"
 #include "controller/tables/interim_default.hpp"
-#include "grid/radial_lines.hpp"
 #include "scheme/protocol/table_image.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/default_codec.hpp"
@@ -139,17 +138,6 @@ TableHeader make_default_header(const std::optional<EventSources>& event_sources
   return header;
 }
 
-/// In the model's own topology, or with every branch in service.
-bool has_radial_line(const GridModel& model) {
-  std::vector<bool> is_present;
-  is_present.reserve(model.branches.size());
-  for (const Branch& branch : model.branches) {
-    is_present.push_back(!branch.is_retired);
-  }
-  return !RadialLines(model, Topology(model).branches).get_lines().empty() ||
-         !RadialLines(model, is_present).get_lines().empty();
-}
-
 }  // namespace
 
 ComputedTable compute_single_entries(const GridModel& model, const GridSnapshot& snapshot,
@@ -169,7 +157,6 @@ void TableScheduler::adopt_model(const GridModel& earlier) {
   drift_meter_.adopt_model(model);
   ac_checker_.adopt_model(model);
   import_monitor_.cancel_search();
-  has_radial_line_.reset();
   if (latest_snapshot_) {
     planned_snapshot_ = convert_snapshot(earlier, model, std::move(planned_snapshot_), false);
     latest_snapshot_ = std::make_shared<const GridSnapshot>(
@@ -344,10 +331,12 @@ Computation TableScheduler::make_proposal(const Slot& slot) {
 void TableScheduler::start_default_table(TimePoint now) {
   const History& history = context_.get_history();
   const auto& settings = history.settings.back();
-  // A default that was stored as an arming table, or without the make-up's data, is replaced too.
+  // A default that was stored as an arming table, or lacks this level's members, is replaced too.
   const TableImage& image = history.default_table->image;
+  const FormatLevel level = history.format_level;
   const auto has_current_format = [&] {
-    return decode_default_common(image.common).value_or(DefaultCommon{}).inertia_kw_s_per_hz > 0;
+    const DefaultCommon common = decode_default_common(image.common).value_or(DefaultCommon{});
+    return (uses_level_1_rule(level) ? common.secure_deficit_kw : common.inertia_kw_s_per_hz) > 0;
   };
   std::vector<FeederId> failed_feeders;
   for (const auto& [feeder, failed_at] : context_.state.list_breaker_failures()) {
@@ -361,14 +350,8 @@ void TableScheduler::start_default_table(TimePoint now) {
   };
   // A failure is found during an episode, which must not be split between two defaults.
   const bool is_quiet = !registry_.has_event_within(timing::table_life, now);
-  // Only a default with a radial line depends on the format level.
-  if (!has_radial_line_) {
-    has_radial_line_ = has_radial_line(context_.model);
-  }
-  const FormatLevel level = *has_radial_line_ ? history.format_level : FormatLevel::level_0;
   const auto is_current = [&](const StoredTable& table) {
-    return table.image.header.format_level >= level &&
-           table.settings_revision == settings->revision && (!is_quiet || has_failures(table)) &&
+    return table.settings_revision == settings->revision && (!is_quiet || has_failures(table)) &&
            table.image.header.event_sources == event_sources_ &&
            std::ranges::includes(table.image.header.substation_zones, substation_zones_);
   };
@@ -381,13 +364,14 @@ void TableScheduler::start_default_table(TimePoint now) {
           ? image.id != context_.state.get_provisioned_default_id()
           : is_default_check_due_ && history.models.back()->revision == 0;
   if (is_current(*history.default_table) && !is_from_other_provisioning &&
-      (accepted_default_ == image.id || has_current_format())) {
-    accepted_default_ = image.id;
+      (accepted_default_ == std::pair(image.id, level) || has_current_format())) {
+    accepted_default_ = {image.id, level};
     computed_default_.reset();
     return;
   }
   const TimePoint earliest_time = history.default_table->image.id.snapshot_time + 1us;
-  if (computed_default_ && is_current(computed_default_->table)) {
+  if (computed_default_ && is_current(computed_default_->table) &&
+      computed_default_->table.image.header.format_level >= level) {
     // An interim default may have been committed since the computation started.
     if (StoredTable& table = computed_default_->table;
         table.image.id.snapshot_time < earliest_time) {

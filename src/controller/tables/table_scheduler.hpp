@@ -113,10 +113,8 @@ class TableScheduler {
   std::stop_source overdue_source_;
   bool is_computing_default_ = false;
   bool is_default_check_due_ = false;
-  /// Of the model; absent until it is needed.
-  std::optional<bool> has_radial_line_;
-  /// The last local default that was found to be in the current format.
-  std::optional<TableId> accepted_default_;
+  /// The last local default that was found to be in the format of that level.
+  std::optional<std::pair<TableId, FormatLevel>> accepted_default_;
   /// The last local default that was computed, to propose again if the proposal is lost.
   std::optional<CommitTable> computed_default_;
   /// TableDetails::failed_feeders of the local default with this digest.

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "field/table_store.hpp"
+#include "scheme/protocol/balance_step.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/default_codec.hpp"
 #include "scheme/table/entry.hpp"
@@ -91,7 +92,7 @@ void DefaultEngine::rebase(const TableId& table, const TableHeader& header) {
     return;
   }
   history_.base_time = relief_time_ = table.snapshot_time;
-  makeup_end_kw_ = recent_depth_kw_ = 0;
+  recent_depth_kw_ = 0;
   gaps_ = header.default_gaps;
   gaps_default_id_ = header.default_table;
   update_newest_protection();
@@ -314,8 +315,8 @@ std::span<const FeederId> DefaultEngine::select_held_quota(std::int64_t quota_kw
   return selection_;
 }
 
-std::span<const FeederId> DefaultEngine::select_makeup(const DefaultDemand& demand,
-                                                       TimePoint since) {
+std::span<const FeederId> DefaultEngine::select_replacements(const CommandedTrip& failed,
+                                                             TimePoint since) {
   selection_.clear();
   measure_loads();
   for (std::size_t index = 0; index < load_kw_.size(); ++index) {
@@ -324,24 +325,24 @@ std::span<const FeederId> DefaultEngine::select_makeup(const DefaultDemand& dema
       load_kw_[index] = 0;
     }
   }
-  if (!stored_table_) {
-    select_default_feeders(substation_, demand, load_kw_, carry_kw_, selection_);
-  }
+  select_default_feeders(substation_, {.quota_kw = find_trip_kw(failed.record)}, load_kw_,
+                         carry_kw_, selection_);
   return selection_;
 }
 
-std::span<const FeederId> DefaultEngine::select_replacements(const CommandedTrip& failed,
-                                                             TimePoint since) {
-  const auto listed =
-      std::ranges::find(substation_.feeders, failed.record.feeder, &DefaultFeeder::feeder);
+std::span<const FeederId> DefaultEngine::select_load(std::int64_t load_kw, std::int64_t& carry_kw) {
+  selection_.clear();
+  measure_loads();
+  select_default_feeders(substation_, {.share_kw = load_kw}, load_kw_, carry_kw, selection_);
+  return selection_;
+}
+
+std::int32_t DefaultEngine::find_trip_kw(const TripRecord& trip) const {
+  const auto listed = std::ranges::find(substation_.feeders, trip.feeder, &DefaultFeeder::feeder);
   if (listed == substation_.feeders.end()) {
-    return {};
+    return 0;
   }
-  const std::int32_t load_kw =
-      failed.record.load_mw > 0 ? convert_to_default_kw(failed.record.load_mw) : listed->nominal_kw;
-  return select_makeup(has_quota(failed.event->id.contingency) ? DefaultDemand{.quota_kw = load_kw}
-                                                               : DefaultDemand{.share_kw = load_kw},
-                       since);
+  return trip.load_mw > 0 ? convert_to_default_kw(trip.load_mw) : listed->nominal_kw;
 }
 
 bool DefaultEngine::has_quota(ContingencyId contingency) const {
@@ -349,39 +350,17 @@ bool DefaultEngine::has_quota(ContingencyId contingency) const {
                                     &DefaultQuota::contingency);
 }
 
-std::span<const FeederId> DefaultEngine::select_next_shares(std::int32_t deficit_kw,
-                                                            TimePoint since) {
-  const std::int64_t start_kw =
-      std::max<std::int64_t>({makeup_end_kw_, state_.loss_kw, common_.headroom_kw});
-  makeup_end_kw_ = start_kw + std::max(0, deficit_kw);
-  return select_makeup({compute_covered_share_kw(common_, substation_, makeup_end_kw_) -
-                        compute_covered_share_kw(common_, substation_, start_kw) +
-                        cover_reserve_kw(makeup_end_kw_ - start_kw)},
-                       since);
+StackInterval DefaultEngine::get_planned_share() const {
+  return history_.interval && history_.interval->is_capped ? StackInterval{} : original_interval_;
 }
 
-DefaultEngine::LossCoverage DefaultEngine::get_loss_coverage(const EventRecord& event) const {
-  const CountedLoss* const loss = find_counted_loss(event);
-  if (loss == nullptr || event.id.contingency >= common_.contingencies.size()) {
-    return {};
+std::int64_t DefaultEngine::compute_lost_supply_kw(const EventRecord& event) const {
+  if (event.is_disarmed || is_surplus_step(event) ||
+      event.id.contingency >= common_.contingencies.size() ||
+      common_.contingencies[event.id.contingency].loss_permille == 0) {
+    return 0;
   }
-  const DefaultContingency& rule = common_.contingencies[event.id.contingency];
-  const bool is_armed = rule.state == ContingencyState::armed;
-  LossCoverage coverage{is_armed, loss->added.loss_kw > 0 && state_.loss_kw > common_.headroom_kw};
-  if (rule.loss_permille > 0 && is_armed && loss->added.loss_kw >= rule.max_loss_kw) {
-    // The slope of the frequency is too coarse a measure to keep a cap.
-    coverage.excluded_kw = max_default_kw;
-  } else if (rule.loss_permille > 0 && (!is_armed || rule.loss_permille < 1000)) {
-    const std::int64_t unshed_kw = std::max<std::int64_t>(
-        0, compute_lost_power_kw(common_, substation_, {event.id.contingency, event.power_kw},
-                                 load_kw_) -
-               loss->added.loss_kw);
-    // To shed the headroom instead would defeat the setting too.
-    coverage.excluded_kw =
-        unshed_kw +
-        std::min<std::int64_t>(common_.headroom_kw, is_armed ? max_default_kw : unshed_kw);
-  }
-  return coverage;
+  return compute_lost_power_kw(common_, substation_, make_loss(event), load_kw_);
 }
 
 void DefaultEngine::select_table_feeders(const ArmingTable& table, const EventRecord& event) {

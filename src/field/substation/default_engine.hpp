@@ -11,14 +11,6 @@ namespace ras {
 /// any order and any number of times. Only adopt and rebase allocate.
 class DefaultEngine {
  public:
-  struct LossCoverage {
-    bool is_armed = false;
-    /// It is a loss of supply, and the summed loss exceeds the headroom.
-    bool has_shares = false;
-    /// The deficit that the make-up must leave because of the supply's mode, gain or cap.
-    std::int64_t excluded_kw = 0;
-  };
-
   /// breakers must outlive this.
   DefaultEngine(SubstationId substation, ZoneId zone, const BreakerBank& breakers);
 
@@ -55,15 +47,18 @@ class DefaultEngine {
   /// The feeders for a quota that was held until the earlier events had been counted. Returns none
   /// if the relief of all counted events exceeds the budget.
   std::span<const FeederId> select_held_quota(std::int64_t quota_kw);
-  /// The feeders that replace one whose trip has failed. This and select_next_shares pass over the
-  /// feeders that were commanded for the events from the time since.
+  /// The feeders that replace one whose trip for a quota has failed. It passes over the feeders
+  /// that were commanded for the events from the time since.
   std::span<const FeederId> select_replacements(const CommandedTrip& failed, TimePoint since);
-  /// Covers the next deficit_kw of the stack. The substations' deficits differ, so this leaves the
-  /// summed loss, on which they must agree, as it is.
-  std::span<const FeederId> select_next_shares(std::int32_t deficit_kw, TimePoint since);
+  /// The feeders for load_kw, rounded as a share is. It updates carry_kw, and counts no loss.
+  std::span<const FeederId> select_load(std::int64_t load_kw, std::int64_t& carry_kw);
 
-  /// The event must have been counted.
-  LossCoverage get_loss_coverage(const EventRecord& event) const;
+  /// The share in the default itself, before any gap; empty if the zone's cap has no room for it.
+  StackInterval get_planned_share() const;
+  /// The supply that the event has lost; 0 for a line, or if the settings shed nothing for it.
+  std::int64_t compute_lost_supply_kw(const EventRecord& event) const;
+  /// The load that the trip measured, or else the feeder's nominal load; 0 if it is not listed.
+  std::int32_t find_trip_kw(const TripRecord& trip) const;
   bool has_quota(ContingencyId contingency) const;
   /// Whether the event, after the earlier ones, reaches the shares.
   bool exceeds_headroom(const EventRecord& event) const;
@@ -78,7 +73,6 @@ class DefaultEngine {
   void update_newest_protection();
   const CountedLoss* find_counted_loss(const EventRecord& event) const;
   bool is_counted(const EventRecord& event) const { return find_counted_loss(event) != nullptr; }
-  std::span<const FeederId> select_makeup(const DefaultDemand& demand, TimePoint since);
   void measure_loads();
   void decay_relief(TimePoint now);
   DefaultLoss make_loss(const EventRecord& event) const;
@@ -111,10 +105,8 @@ class DefaultEngine {
   DefaultState state_;
   std::int64_t carry_kw_ = 0;
   std::int64_t held_quota_kw_ = 0;
-  /// How much of the stack the losses and their make-up have covered since carry_kw_ was reset.
+  /// How much of the stack the losses have covered since carry_kw_ was reset.
   std::int64_t recent_depth_kw_ = 0;
-  /// The summed loss whose shares select_next_shares has reached.
-  std::int64_t makeup_end_kw_ = 0;
   DefaultHistory history_;
   TimePoint counted_at_{};
   /// The time for which state_.relief_kw holds.

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "field/substation/frequency_limits.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
@@ -22,6 +23,11 @@ void OrderExecutor::observe_frequency(const PointSample& frequency, TimePoint no
     nadir_hz_ = frequency_hz_;
     nadir_at_ = time;
   }
+}
+
+void OrderExecutor::refuse_planned_makeups(TimePoint now) {
+  // The other substations shed within a scan, and the leader then hears of their breakers.
+  void_order_at_ = std::max(void_order_at_, now + max_frequency_scan + timing::shed_delay);
 }
 
 bool OrderExecutor::execute_order(const BreakerOrder& order, TimePoint now) {

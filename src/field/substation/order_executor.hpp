@@ -14,6 +14,8 @@ class OrderExecutor {
   /// The order must name only this substation's feeders. Returns false if it is out of date.
   bool execute_order(const BreakerOrder& order, TimePoint now);
   void observe_frequency(const PointSample& frequency, TimePoint now);
+  /// Call when the frequency loop sheds. A make-up that cannot have counted that shed is void.
+  void refuse_planned_makeups(TimePoint now);
   /// Call at get_deadline, and after a table has arrived or the journal has been written.
   void retry_close_order(TimePoint now);
   TimePoint get_deadline() const { return close_at_; }
@@ -43,7 +45,7 @@ class OrderExecutor {
   float frequency_hz_ = HUGE_VALF;
   float nadir_hz_ = HUGE_VALF;
   Duration nadir_at_{};
-  /// When the latest make-up that the frequency has made void was issued.
+  /// The frequency has made void the make-ups that were issued by this time.
   TimePoint void_order_at_{};
 };
 

@@ -2,7 +2,6 @@
 
 #include <cmath>
 #include <numbers>
-#include <utility>
 
 #include "base/time_units.hpp"
 #include "scheme/protocol/timing.hpp"
@@ -26,6 +25,15 @@ constexpr Duration max_interval = 300ms;
 /// Within this time the same value is a retransmission, which says nothing of the slope.
 constexpr Duration max_repeat_interval = 600ms;
 constexpr double min_slope_hz_per_s = 0.01;
+/// Above this there is no time to rule out a swing.
+constexpr double urgent_pu = 1.02;
+/// A swing with a period of up to twice this does not rise for so long.
+constexpr Duration min_rise_time = 600ms;
+/// A steeper rise cannot wait for that.
+constexpr double max_swing_hz_per_s = 2.2;
+/// Every slower swing has had a peak within max_swing_period, and at most this much lower.
+constexpr double max_peak_growth_hz = 0.4;
+constexpr Duration max_swing_period = 5s;
 constexpr Duration alarm_duration = 60s;
 
 /// Multiples of the golden ratio cover the interval from 0 to 1 evenly, over any run of feeders.
@@ -42,35 +50,66 @@ OverfrequencyRelay::OverfrequencyRelay(const BreakerBank& breakers, const Defaul
       substation_(substation),
       integrals_(breakers.get_feeders().size()) {}
 
+double OverfrequencyRelay::compute_excess_hz(const Measurement& earlier,
+                                             const Measurement& latest) const {
+  const double slope_hz_per_s =
+      (latest.frequency_hz - earlier.frequency_hz) / to_seconds(latest.time - earlier.time);
+  return slope_hz_per_s < min_slope_hz_per_s
+             ? 0
+             : latest.frequency_hz + slope_hz_per_s * settings_.reclose_lead_ms / 1000 -
+                   threshold_pu * settings_.nominal_millihertz / 1000;
+}
+
+bool OverfrequencyRelay::can_be_swing(const Measurement& latest) const {
+  // The highest measurement can be a phase jump, so the second one stands for the last peak.
+  const auto high_count = std::ranges::count_if(measurements_, [&](const Measurement& earlier) {
+    return earlier.time <= rising_since_ &&
+           earlier.frequency_hz > latest.frequency_hz - max_peak_growth_hz;
+  });
+  const Measurement& previous = measurements_.back();
+  const bool is_steep = latest.frequency_hz - previous.frequency_hz >
+                        max_swing_hz_per_s * to_seconds(latest.time - previous.time);
+  return (latest.time - rising_since_ < min_rise_time && !is_steep) || high_count > 1;
+}
+
+bool OverfrequencyRelay::add_measurement(Measurement latest) {
+  const Measurement earlier = measurements_.back();
+  if (latest.frequency_hz <= earlier.frequency_hz) {
+    rising_since_ = latest.time;
+  }
+  latest.excess_hz = compute_excess_hz(earlier, latest);
+  const double frequency_pu = 1000 * latest.frequency_hz / settings_.nominal_millihertz;
+  // A wrong sample, or a transducer that sticks at a wrong value, gives only one rising interval.
+  const bool has_picked_up = latest.excess_hz > 0 && earlier.excess_hz > 0 &&
+                             frequency_pu > pickup_pu &&
+                             (frequency_pu > urgent_pu || !can_be_swing(latest));
+  measurements_.push_back(latest);
+  while (measurements_.front().time < latest.time - max_swing_period) {
+    measurements_.pop_front();
+  }
+  return has_picked_up;
+}
+
 std::vector<FeederId> OverfrequencyRelay::select_feeders(const PointSample& frequency,
                                                          Duration measured_at, TimePoint now) {
-  const double nominal_hz = settings_.nominal_millihertz / 1000.0;
   if (const bool is_plausible =
-          frequency.is_valid && frequency.value < max_plausible_pu * nominal_hz;
+          frequency.is_valid &&
+          frequency.value < max_plausible_pu * settings_.nominal_millihertz / 1000;
       !is_plausible) {
-    previous_.reset();
+    measurements_.clear();
     return {};
   }
-  if (previous_ && measured_at < previous_->time + (frequency.value == previous_->frequency_hz
-                                                        ? max_repeat_interval
-                                                        : min_interval)) {
+  if (measurements_.empty()) {
+    measurements_.push_back({measured_at, frequency.value});
+    rising_since_ = measured_at;
+  }
+  const Duration interval = measured_at - measurements_.back().time;
+  if (interval <
+      (frequency.value == measurements_.back().frequency_hz ? max_repeat_interval : min_interval)) {
     return {};
   }
-  const auto earlier = std::exchange(previous_, Measurement{measured_at, frequency.value});
-  if (!earlier) {
-    return {};
-  }
-  const Duration interval = measured_at - earlier->time;
-  const double slope_hz_per_s = (frequency.value - earlier->frequency_hz) / to_seconds(interval);
-  const double excess_hz = slope_hz_per_s < min_slope_hz_per_s
-                               ? 0
-                               : frequency.value +
-                                     slope_hz_per_s * settings_.reclose_lead_ms / 1000 -
-                                     threshold_pu * nominal_hz;
-  previous_ = {measured_at, frequency.value, excess_hz};
-  // A wrong sample, or a transducer that sticks at a wrong value, gives only one rising interval.
-  const bool has_picked_up =
-      excess_hz > 0 && earlier->excess_hz > 0 && frequency.value > pickup_pu * nominal_hz;
+  const bool has_picked_up = add_measurement({measured_at, frequency.value});
+  const double excess_hz = measurements_.back().excess_hz;
   std::vector<FeederId> feeders;
   for (std::size_t index = 0; index < integrals_.size(); ++index) {
     const FeederId feeder = breakers_.get_feeders()[index];

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "field/substation/breaker_bank.hpp"
 #include "scheme/table/local_default.hpp"
 
@@ -12,6 +14,9 @@ namespace ras {
 /// just under the limit. Each open feeder integrates the excess, and closes at a value of its own.
 /// The values are spread evenly over the grid, and all substations see one frequency. So the load
 /// returns gradually, and only until the rise has slowed enough.
+///
+/// A local swing rises too, but only for half of its period, and not above its earlier peaks. So
+/// while there is time, the rise must have lasted, and have passed the last peak clearly.
 class OverfrequencyRelay {
  public:
   /// The arguments must outlive this. No inhibited feeder closes: only those of substation do, and
@@ -34,13 +39,20 @@ class OverfrequencyRelay {
     double excess_hz = 0;
   };
 
+  /// Adds the measurement, and returns whether it shows a lasting rise towards the limit.
+  bool add_measurement(Measurement latest);
+  double compute_excess_hz(const Measurement& earlier, const Measurement& latest) const;
+  bool can_be_swing(const Measurement& latest) const;
   bool is_reclosable(FeederId feeder, TimePoint now) const;
 
   const BreakerBank& breakers_;
   const DefaultCommon& settings_;
   const DefaultSubstation& substation_;
   TimePoint default_time_ = TimePoint::max();
-  std::optional<Measurement> previous_;
+  /// The recent ones, oldest first.
+  std::deque<Measurement> measurements_;
+  /// The time of the last measurement that was no higher than the one before.
+  Duration rising_since_{};
   /// Indexed as BreakerBank::get_feeders. At 1, any feeder closes.
   std::vector<double> integrals_;
   Duration alarm_ends_at_ = Duration::min();

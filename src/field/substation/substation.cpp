@@ -88,8 +88,17 @@ void SubstationNode::process_table(const TableImage& image, const SharedFragment
   orders_.retry_close_order(now);
 }
 
+// The leader pushes a table in each period. If only the pushes fail, a time reply still arrives.
+bool SubstationNode::is_controller_silent(Duration monotonic) const {
+  return monotonic > controller_heard_at_ + timing::table_period * 5 / 4;
+}
+
 void SubstationNode::handle_message(const ReceivedMessage& received, Duration monotonic) {
   if (received.sender.role == Role::controller) {
+    // The leader must learn what has opened during a silence before it plans a shed.
+    if (is_controller_silent(monotonic)) {
+      confirmations_.restart_timer(get_time(monotonic));
+    }
     controller_heard_at_ = monotonic;
   }
   FieldNode::handle_message(received, monotonic);
@@ -157,14 +166,12 @@ void SubstationNode::complete_heartbeat(Heartbeat& heartbeat) {
   while (heartbeat.openings.size() < std::min(openings.size(), Heartbeat::max_opening_count)) {
     heartbeat.openings.push_back(openings[reported_opening_count_++ % openings.size()]);
   }
-  // The leader pushes a table in each period. If only the pushes fail, a time reply still arrives.
   const Duration monotonic = clock_.get_monotonic(heartbeat.sent_at);
-  const bool is_controller_silent =
-      !openings.empty() && monotonic > controller_heard_at_ + timing::table_period * 5 / 4;
-  if (is_controller_silent) {
+  const bool needs_controller = !openings.empty() && is_controller_silent(monotonic);
+  if (needs_controller) {
     heartbeat.time_request = monotonic;
   }
-  heartbeat.is_close_blocked = is_controller_silent || journal_.get_file_state().has_failed();
+  heartbeat.is_close_blocked = needs_controller || journal_.get_file_state().has_failed();
 }
 
 bool SubstationNode::process_message(const ReceivedMessage& received, TimePoint now) {
@@ -213,16 +220,7 @@ void SubstationNode::process_samples(std::span<const PointSample> samples, TimeP
     if (underfrequency_relay_.has_failed_transducer()) {
       sample.is_valid = frequency.is_valid = false;
     }
-    local_default_.observe_frequency(frequency, now);
-    default_makeup_.observe_frequency(frequency, received_at, now);
-    orders_.observe_frequency(frequency, now);
-    trip_underfrequency_stages(now);
-    const Duration measured_at = clock_.get_monotonic(received_at);
-    for (const FeederId feeder : overfrequency_relay_.select_feeders(frequency, measured_at, now)) {
-      breakers_.close(feeder, now, actions_.commands);
-    }
-    set_alarm(FieldAlarm::overfrequency_reclose,
-              overfrequency_relay_.has_operated_recently(measured_at));
+    process_frequency(frequency, received_at, now);
   }
   for (const UncommandedOpening& opening : breakers_.take_uncommanded_openings()) {
     confirmations_.add_statement(opening, now);
@@ -232,6 +230,23 @@ void SubstationNode::process_samples(std::span<const PointSample> samples, TimeP
   }
   equipment_clock_.translate_times(telemetry, clock_, received_at);
   send_telemetry(telemetry, has_changed, clock_.get_monotonic(now));
+}
+
+void SubstationNode::process_frequency(const PointSample& frequency, TimePoint received_at,
+                                       TimePoint now) {
+  local_default_.observe_frequency(frequency, now);
+  quota_replacer_.observe_frequency(frequency);
+  orders_.observe_frequency(frequency, now);
+  if (frequency_loop_.shed_deficit(frequency, received_at, now)) {
+    orders_.refuse_planned_makeups(now);
+  }
+  trip_underfrequency_stages(now);
+  const Duration measured_at = clock_.get_monotonic(received_at);
+  for (const FeederId feeder : overfrequency_relay_.select_feeders(frequency, measured_at, now)) {
+    breakers_.close(feeder, now, actions_.commands);
+  }
+  set_alarm(FieldAlarm::overfrequency_reclose,
+            overfrequency_relay_.has_operated_recently(measured_at));
 }
 
 void SubstationNode::rearm_failed_stage(const PointSample& sample, TimePoint received_at) {
@@ -300,7 +315,7 @@ void SubstationNode::process_timer(TimePoint now) {
   trip_underfrequency_stages(now);
   trips_.end_holds(now);
   evaluate_events(now);
-  default_makeup_.replace_failed_trips(now);
+  quota_replacer_.replace_failed_trips(now);
   if (now >= orders_.get_deadline()) {
     orders_.retry_close_order(now);
   }
@@ -356,7 +371,7 @@ void SubstationNode::handle_write_result(StoredFile file, bool is_durable, Durat
 TimePoint SubstationNode::get_role_deadline() const {
   const auto stage_deadline = underfrequency_relay_.find_deadline();
   return std::min({stage_deadline ? get_time(*stage_deadline) : no_deadline, trips_.get_deadline(),
-                   orders_.get_deadline(), breakers_.get_deadline(), default_makeup_.get_deadline(),
+                   orders_.get_deadline(), breakers_.get_deadline(), quota_replacer_.get_deadline(),
                    journal_.get_file_state().get_deadline(), default_state_.get_deadline(),
                    selections_.get_deadline()});
 }

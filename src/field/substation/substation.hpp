@@ -2,6 +2,7 @@
 
 #include "field/substation/equipment_clock.hpp"
 #include "field/substation/exemption_reporter.hpp"
+#include "field/substation/frequency_loop.hpp"
 #include "field/substation/notice_screen.hpp"
 #include "field/substation/order_executor.hpp"
 #include "field/substation/overfrequency_relay.hpp"
@@ -51,11 +52,14 @@ class SubstationNode final : public FieldNode {
   void restart_role_timers(TimePoint now) override;
   void shift_record_times(Duration step) override;
 
+  bool is_controller_silent(Duration monotonic) const;
   bool adopt_default_table(const TableImage& image);
   void store_default_table(TableImage image, TimePoint now);
   void report_unclosed_feeders(Heartbeat& heartbeat);
   void reserve_for_table(const CachedTable& table);
   void evaluate_events(TimePoint now);
+  /// Runs the functions that act on the local frequency.
+  void process_frequency(const PointSample& frequency, TimePoint received_at, TimePoint now);
   void rearm_failed_stage(const PointSample& sample, TimePoint received_at);
   bool may_trip_stage(FeederId feeder) const;
   void trip_underfrequency_stages(TimePoint now);
@@ -89,8 +93,9 @@ class SubstationNode final : public FieldNode {
   const SubstationContext context_{clock_,          tables_,           events_,
                                    table_receiver_, confirmations_,    breakers_,
                                    journal_,        actions_.commands, selections_};
-  DefaultMakeup default_makeup_{context_, local_default_};
-  TripEngine trips_{context_, local_default_, default_makeup_};
+  QuotaReplacer quota_replacer_{context_, local_default_};
+  FrequencyLoop frequency_loop_{context_, local_default_};
+  TripEngine trips_{context_, local_default_, quota_replacer_};
   OrderExecutor orders_{context_};
   NoticeScreen notice_screen_{context_};
 };

@@ -12,8 +12,8 @@
 namespace ras {
 
 TripEngine::TripEngine(const SubstationContext& context, DefaultEngine& local_default,
-                       DefaultMakeup& makeup)
-    : context_(context), local_default_(local_default), makeup_(makeup) {
+                       QuotaReplacer& quota_replacer)
+    : context_(context), local_default_(local_default), quota_replacer_(quota_replacer) {
   context.commands.reserve(context.breakers.get_feeders().size());
   selection_.reserve(2 * context.breakers.get_feeders().size());
   live_events_.reserve(reserved_event_count);
@@ -128,9 +128,6 @@ bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool 
       now > event.detected_at + timing::trip_deadline) {
     return false;
   }
-  if (prefix.table.version != default_version) {
-    makeup_.cancel_makeup(event);
-  }
   const CachedTable* const table = context_.tables.find(prefix.table);
   if (prefix.table.version == default_version || (is_degraded && table == nullptr)) {
     // A degraded substation has no choice of version to wait for. One that has just started would
@@ -150,7 +147,7 @@ bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool 
     selection_.assign(feeders.begin(), feeders.end());
     command_selection(event, default_version, now);
     if (prefix.table.version == default_version) {
-      makeup_.start_makeup(event, now);
+      quota_replacer_.watch_trips(event, now);
       // A live table spends a budget of its own, so only an event with no table holds its quota.
       live.held_quota_kw = local_default_.get_held_quota_kw();
       live.quota_release_at = std::min(event.detected_at, now) + timing::arrival_bound;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "field/substation/default_makeup.hpp"
+#include "field/substation/quota_replacer.hpp"
 #include "scheme/protocol/episode_entry.hpp"
 
 namespace ras {
@@ -12,7 +12,8 @@ class TripEngine {
   static constexpr std::size_t reserved_event_count = 64;
 
   /// The arguments must outlive this.
-  TripEngine(const SubstationContext& context, DefaultEngine& local_default, DefaultMakeup& makeup);
+  TripEngine(const SubstationContext& context, DefaultEngine& local_default,
+             QuotaReplacer& quota_replacer);
 
   void reserve_for_table(const CachedTable& table);
   /// Whether the notice has a test or a bitmap that add_notice would use.
@@ -73,7 +74,7 @@ class TripEngine {
 
   const SubstationContext& context_;
   DefaultEngine& local_default_;
-  DefaultMakeup& makeup_;
+  QuotaReplacer& quota_replacer_;
   std::vector<LiveEvent> live_events_;
   TimePoint holds_ended_at_{};
   TimePoint release_at_ = no_deadline;

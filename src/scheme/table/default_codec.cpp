@@ -83,6 +83,9 @@ std::optional<DefaultCommon> decode_default_common(ByteView bytes) {
           std::array{common->headroom_kw, common->light_load_permille, common->peak_load_permille,
                      common->nominal_millihertz, common->stiffness_kw_per_hz},
           0) &&
+      (common->secure_deficit_kw == 0 ||
+       (are_within(std::array{common->secure_deficit_kw, common->inertia_kw_s_per_hz}, 1) &&
+        are_within(std::array{common->min_nadir_millihertz}, 0, common->nominal_millihertz - 1))) &&
       std::ranges::all_of(common->contingencies, is_valid_contingency);
   return is_valid ? std::move(common) : std::nullopt;
 }

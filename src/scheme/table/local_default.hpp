@@ -57,19 +57,24 @@ struct DefaultCommon {
   std::vector<DefaultContingency> contingencies;
   /// For how long after its trip an over-frequency can reclose a feeder.
   std::int32_t reclose_window_ms = 0;
-  /// How far ahead the frequency is extrapolated for that, and for the make-up.
+  /// How far ahead the frequency is extrapolated for that.
   std::int32_t reclose_lead_ms = 0;
   /// The deficit that lowers the frequency by 1 Hz each second. 0 in an earlier release's default.
   std::int32_t inertia_kw_s_per_hz = 0;
   /// A complete shed keeps the frequency above this.
   std::int32_t min_nadir_millihertz = 0;
   std::int32_t first_stage_millihertz = 0;
+  /// The largest deficit that keeps min_nadir_millihertz with no shed. 0 below format level 1.
+  std::int32_t secure_deficit_kw = 0;
+
+  /// See RAS_FIELDS.
+  static constexpr std::size_t min_field_count = 15;
 
   bool operator==(const DefaultCommon&) const = default;
   RAS_FIELDS(feeder_count, zone_count, headroom_kw, stack_kw, light_load_permille,
              peak_load_permille, nominal_millihertz, stiffness_kw_per_hz, relief_decay_ms,
              contingencies, reclose_window_ms, reclose_lead_ms, inertia_kw_s_per_hz,
-             min_nadir_millihertz, first_stage_millihertz)
+             min_nadir_millihertz, first_stage_millihertz, secure_deficit_kw)
 };
 
 struct DefaultFeeder {

@@ -1,0 +1,84 @@
+#include "field/substation/frequency_loop.hpp"
+
+#include <cmath>
+#include <utility>
+
+#include "scheme/protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+/// An event that arrives later has had no shed.
+constexpr Duration max_reported_loss_age = 1s;
+/// The generators have taken up the rounding error of a shed after this time.
+constexpr Duration loop_carry_time = 5s;
+/// The first share of the stack sheds 1 + this times the mean, and the last 1 - this.
+constexpr double priority_taper = 0.5;
+
+}  // namespace
+
+FrequencyLoop::FrequencyLoop(const SubstationContext& context, DefaultEngine& local_default)
+    : context_(context), local_default_(local_default) {}
+
+void FrequencyLoop::add_reported_losses(TimePoint now) {
+  const auto is_recent = [&](const EventRecord& event, Duration max_age) {
+    return std::chrono::abs(now - event.detected_at) <= max_age;
+  };
+  std::erase_if(counted_events_, [&](const EventRecord& event) {
+    return !is_recent(event, max_reported_loss_age + timing::loss_window);
+  });
+  for (const EventRecord& event : context_.events.get_events()) {
+    if (!is_recent(event, timing::scale_to_network(max_reported_loss_age)) ||
+        std::ranges::any_of(counted_events_, std::bind_front(is_same_loss, std::cref(event)))) {
+      continue;
+    }
+    counted_events_.push_back(event);
+    if (const std::int64_t loss_kw = local_default_.compute_lost_supply_kw(event); loss_kw > 0) {
+      estimator_.add_reported_loss(loss_kw, context_.clock.get_monotonic(now));
+    }
+  }
+}
+
+std::int64_t FrequencyLoop::sum_open_kw() const {
+  const BreakerBank& breakers = context_.breakers;
+  std::int64_t open_kw = 0;
+  for (const FeederId feeder : breakers.get_feeders()) {
+    const auto& trip = breakers.get_last_trip(feeder);
+    if (breakers.is_trip_commanded(feeder) && trip->record.cause == TripCause::frequency_loop &&
+        !breakers.has_failed_to_open(feeder)) {
+      open_kw += local_default_.find_trip_kw(trip->record);
+    }
+  }
+  return open_kw;
+}
+
+bool FrequencyLoop::shed_deficit(const PointSample& frequency, TimePoint received_at,
+                                 TimePoint now) {
+  add_reported_losses(now);
+  const Duration time = context_.clock.get_monotonic(received_at);
+  const std::int32_t deficit_kw = estimator_.estimate_deficit_kw(frequency, time);
+  if (deficit_kw <= 0) {
+    return false;
+  }
+  if (time - std::exchange(shed_at_, time) > loop_carry_time) {
+    carry_kw_ = 0;
+  }
+  const StackInterval share = local_default_.get_planned_share();
+  const double depth = (share.start_kw + share.share_kw / 2.0) / share.stack_kw;
+  const double weight = (1 + priority_taper * (1 - 2 * depth)) * share.share_kw / share.stack_kw;
+  // One wrong meter opens at most this substation's share.
+  const std::int64_t part_kw = std::min<std::int64_t>(std::llround(weight * deficit_kw),
+                                                      share.share_kw - sum_open_kw() - carry_kw_);
+  if (part_kw <= 0) {
+    return false;
+  }
+  for (const FeederId feeder : local_default_.select_load(part_kw, carry_kw_)) {
+    context_.breakers.trip({.feeder = feeder,
+                            .cause = TripCause::frequency_loop,
+                            .expires_at = now + timing::event_life},
+                           std::nullopt, now, context_.commands);
+  }
+  return true;
+}
+
+}  // namespace ras

@@ -1,0 +1,75 @@
+// The physical outcome of faults that only the substations' frequency loop can answer.
+
+#include <gmock/gmock.h>
+
+#include "tests/deterministic/small_scenario.hpp"
+
+namespace ras::sim::deterministic {
+namespace {
+
+audit::PhysicalOutcome simulate_outcome(std::string_view steps, std::uint64_t seed = 1) {
+  const SimulatedRun run =
+      simulate_small_scenario(fmt::format("duration_s = 14\nseed = {}\nstep = [{}]", seed, steps));
+  EXPECT_THAT(run.findings.violations, testing::IsEmpty());
+  return run.findings.physical_outcome;
+}
+
+void expect_secured_by_loop(std::string_view steps) {
+  audit::PhysicalOutcome outcome = simulate_outcome(steps);
+  EXPECT_GT(outcome.min_frequency_hz, 48.8);
+  EXPECT_LT(outcome.max_frequency_hz, 51);
+  EXPECT_GT(outcome.shed_mw["frequency_loop"], 0);
+  EXPECT_EQ(outcome.shed_mw["underfrequency"], 0);
+}
+
+TEST(FrequencyLoop, ShedsNothingAfterCorrectEntriesOnDisturbedMeters) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    SCOPED_TRACE(seed);
+    audit::PhysicalOutcome outcome =
+        simulate_outcome(fmt::format(R"(
+  {{at_s = 0, action = "set_meters", frequency_noise_hz = 0.03, frequency_filter_ms = {}}},
+  {{at_s = 3, action = "trip", contingencies = {}}},
+  {{at_s = 3, action = "oscillate", amplitude_hz = 0.2, period_s = {}, duration_s = 10}},
+  {{at_s = 3, action = "phase_jump", degrees = -30}},
+  {{at_s = 5, action = "phase_jump", degrees = -30, window_ms = 200}})",
+                                     seed % 3 * 100, seed % 2 == 0 ? "[0]" : "[0, 1, 4]",
+                                     0.6 * static_cast<double>(seed)),
+                         seed);
+    EXPECT_GT(outcome.shed_mw["table"], 0);
+    EXPECT_EQ(outcome.shed_mw["frequency_loop"], 0);
+  }
+}
+
+TEST(FrequencyLoop, ShedsNothingAfterACorrectEntryOnMetersThatWereConstant) {
+  for (const int contingency : {0, 1, 4}) {
+    audit::PhysicalOutcome outcome = simulate_outcome(
+        fmt::format(R"({{at_s = 3, action = "trip", contingencies = [{}]}})", contingency));
+    EXPECT_EQ(outcome.shed_mw["frequency_loop"], 0) << contingency;
+  }
+}
+
+TEST(FrequencyLoop, ShedsForAnUnreportedImportOnNoisyMeters) {
+  expect_secured_by_loop(R"(
+  {at_s = 0, action = "set_meters", frequency_noise_hz = 0.01, frequency_filter_ms = 50},
+  {at_s = 2.8, action = "kill", nodes = "detectors"},
+  {at_s = 3, action = "trip", contingencies = [0]})");
+}
+
+TEST(FrequencyLoop, ShedsForAHeadroomThatATableHasGrantedAgain) {
+  // No node hears of the first loss, and the snapshot at 4.6 s shows no fall yet.
+  expect_secured_by_loop(R"(
+  {at_s = 4.5, action = "kill", nodes = "detectors"},
+  {at_s = 4.58, action = "trip", contingencies = [6]},
+  {at_s = 4.7, action = "restart", nodes = "detectors"},
+  {at_s = 6.5, action = "trip", contingencies = [1]})");
+}
+
+TEST(FrequencyLoop, ShedsForTargetsThatAreCutOffWhileNoControllerRuns) {
+  expect_secured_by_loop(R"(
+  {at_s = 2, action = "kill", nodes = "controllers"},
+  {at_s = 2.8, action = "partition", nodes = "substations"},
+  {at_s = 3, action = "trip", contingencies = [0]})");
+}
+
+}  // namespace
+}  // namespace ras::sim::deterministic

@@ -1,6 +1,7 @@
 """A quick case of verify_units.py."""
 
 import pytest
+from known_bugs import check_known_bug, known_bug
 from product_tools import compute_table, make_grid
 from test_arming_oracle import get_case_path
 from verify_units import UnitStudy
@@ -34,3 +35,30 @@ def test_unit_mw_is_the_output_of_the_entrys_units_and_respects_the_cap():
     assert reported_mw == pytest.approx(outputs_mw, rel=0.01)
     capped = compute_table(make_grid(*size, *UNITS, "--max-generation-trip-mw", 100))
     assert max(entry["unit_mw"] for entry in capped.details["contingencies"]) <= 100
+
+
+@known_bug("no table arms a unit that is behind a monitored radial line")
+def test_unit_stays_armed_when_its_step_up_transformer_is_monitored():
+    path = get_case_path("case_ACTIVSg200")
+    document = make_grid(
+        "--case", path, "--stressed", "--feeders", 1200, "--contingencies", 40, *UNITS
+    )
+    singles = [[index] for index in range(40)]
+    unit_entries = compute_table(document, sets=singles).document["unit_entries"]
+    unit = next(unit for units in unit_entries for unit in units)
+    bus = document["generators"][unit]["bus"]
+    (transformer,) = [
+        index
+        for index, branch in enumerate(document["branches"])
+        if bus in (branch["from_bus"], branch["to_bus"])
+    ]
+    document["contingencies"].append(
+        {
+            "name": "Step-up transformer",
+            "kind": "line",
+            "element": transformer,
+            "detector_site": document["contingencies"][0]["detector_site"],
+        }
+    )
+    unit_entries = compute_table(document, sets=singles).document["unit_entries"]
+    check_known_bug(any(unit in units for units in unit_entries), f"no entry trips unit {unit}")

@@ -210,6 +210,9 @@ type EventTotals = {
   contingency: number;
   contingency_name: string;
   is_test: boolean;
+  kind: "opening" | "partial_loss" | "recovery";
+  power_mw: number | null;
+  remaining_mw: number | null;
   detected_at_us: number;
   hold_ms: number;
   withheld_mw: number;

@@ -993,6 +993,7 @@ components:
             properties:
               site: {type: integer}
               ready_relay_count: {type: integer}
+              max_scan_interval_ms: {type: [integer, "null"], description: "The slowest relay scans its MW value at least this often. Null while a value changes too rarely to tell."}
               tolerance: {type: string, description: What those relays tolerate.}
 
     Attribution:
@@ -1391,6 +1392,9 @@ components:
         event_id: {type: string}
         contingency: {type: integer}
         is_test: {type: boolean}
+        kind: {enum: [opening, partial_loss, recovery], description: "The element's whole loss, a step of a supply's run-down, or its return."}
+        power_mw: {type: [number, "null"], description: Before the change. Null if none was measured.}
+        remaining_mw: {type: [number, "null"], description: After a partial loss or a recovery.}
         detected_at_us: {type: integer}
         pinned_version: {type: integer}
         hold_ms: {type: number}
@@ -1474,6 +1478,7 @@ components:
         event_manual_shed_kw: {type: array, items: {type: integer}, description: "For each event, the manual shed since its table's snapshot."}
         standing_contingencies: {type: array, items: *ids, description: "For each event of release 0.1: the earlier contingencies that counted with it in the local default's entry. Empty for later events."}
         carried_event_count: {type: integer, description: "So many events at the start of event_ids were shed for in an earlier episode, and are still open against this version."}
+        own_event_times_us: {type: array, items: {type: integer}, description: "The detection time of each event after the carried ones."}
         carried_mw: {type: number, description: "The part of entry_mw that earlier episodes have opened."}
         tripped_feeders: *ids
         tripped_mw: {type: number}

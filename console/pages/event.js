@@ -19,6 +19,15 @@ import { createTimeline } from "./timeline.js";
 
 const loadTolerance = 0.05;
 
+/** @param {EventTotals} event */
+function describeChange(event) {
+  if (event.kind === "recovery" || event.kind === "partial_loss") {
+    const name = event.kind === "recovery" ? "Recovery" : "Partial loss";
+    return `${name}, from ${formatMw(event.power_mw ?? 0)} to ${formatMw(event.remaining_mw ?? 0)}, of`;
+  }
+  return "Loss of";
+}
+
 /** @param {Target} target */
 const hasSucceeded = (target) => target.status === "tripped" || target.status === "confirmed";
 
@@ -96,7 +105,7 @@ function renderReport(grid, event) {
     .reduce((sum, target) => sum + (target.trip?.load_mw ?? 0), 0);
   return [
     createParagraph(
-      `${event.is_test ? "Functional test (no breaker was opened) of" : "Loss of"} ${event.contingency_name} (${event.contingency}), ` +
+      `${event.is_test ? "Functional test (no breaker was opened) of" : describeChange(event)} ${event.contingency_name} (${event.contingency}), ` +
         `detected ${formatTime(event.detected_at_us)}. ${event.is_acknowledged ? "The record is committed." : "The record is not yet committed."}`,
     ),
     createFigures(

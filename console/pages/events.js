@@ -5,6 +5,9 @@ import { createCell, createLivePage, createPageLinks, createRow, createTable } f
 
 export const deadlineMs = 100;
 
+/** @type {Record<string, string | undefined>} */
+const stepNames = { partial_loss: "partial loss", recovery: "recovery" };
+
 /** @param {EventTotals} event */
 export function countUntripped(event) {
   return event.target_count - (event.status_counts[event.is_test ? "confirmed" : "tripped"] ?? 0);
@@ -21,7 +24,7 @@ export function createEventTable(events) {
     createElement("a", { href: `#/event/${event.event_id}` }, event.event_id),
     formatTime(event.detected_at_us),
     `${event.contingency_name} (${event.contingency})`,
-    event.is_test ? "test" : "real",
+    event.is_test ? "test" : (stepNames[event.kind] ?? "real"),
     createCell(formatVersion(event), event.version === 0 && "warning"),
     event.is_test ? "none" : formatMw(event.tripped_mw),
     event.target_count,

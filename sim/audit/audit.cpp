@@ -27,8 +27,8 @@ void check_completeness(const Audit& audit) {
     audit.findings.check(rule, loss.floors.size() == run.grid.substations.size(),
                          "paths.jsonl has {} of {} substations for event {}", loss.floors.size(),
                          run.grid.substations.size(), loss.name);
-    audit.findings.check(rule, solved_losses.contains(&loss), "physics.jsonl lacks event {}",
-                         loss.name);
+    audit.findings.check(rule, loss.is_recovery() || solved_losses.contains(&loss),
+                         "physics.jsonl lacks event {}", loss.name);
   }
   for (const std::string& id : run.undetected_event_ids) {
     audit.findings.check(rule, false, "detections.jsonl lacks event {}", id);
@@ -71,9 +71,9 @@ Findings check_promises(const RunRecords& run) {
   const std::vector<ExpectedShed> sheds = compute_expected_sheds(run);
   for (const auto check :
        {check_versions, check_trip_deadlines, check_reports, check_commands, check_shed_totals,
-        check_makeups, check_degraded_operation, check_default_sheds, check_history, check_outcomes,
-        check_overfrequency, check_frequency_loop, check_units, check_warnings, check_expectations,
-        check_completeness}) {
+        check_makeups, check_degraded_operation, check_default_sheds, check_history,
+        check_run_downs, check_outcomes, check_overfrequency, check_frequency_loop, check_units,
+        check_warnings, check_expectations, check_completeness}) {
     check({run, sheds, findings});
   }
   return findings;

@@ -260,9 +260,9 @@ FeederSet compute_alternative_feeders(const Table& table, const Losses& losses, 
 std::vector<Losses> list_open_losses(const RunRecords& run, const Table& table, const Loss& last) {
   Losses open;
   for (const Loss& loss : std::span(run.losses).first(last.index)) {
-    const bool is_covered =
-        loss.time <= table.snapshot.to &&
-        (table.lost_elements.contains(loss.contingency) || loss.returned_at < table.snapshot.to);
+    const bool is_covered = loss.time <= table.snapshot.to &&
+                            (table.lost_elements.contains(loss.contingency) || loss.remaining_kw ||
+                             loss.returned_at < table.snapshot.to);
     if (loss.is_reported && !is_covered) {
       open.push_back(&loss);
     }
@@ -282,7 +282,7 @@ std::vector<Losses> list_open_losses(const RunRecords& run, const Table& table, 
 }
 
 bool is_repeated_shed(const RunRecords& run, const Table& table, const Command& trip) {
-  const Command* const close = run.find_last_operation(trip.feeder, trip.loss->time);
+  const Command* const close = run.find_last_operation(trip.feeder, trip.time - 1us);
   const Command* const earlier =
       close == nullptr ? nullptr : run.find_last_operation(trip.feeder, close->time - 1us);
   return earlier != nullptr && !close->is_trip &&

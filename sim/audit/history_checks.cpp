@@ -62,14 +62,22 @@ void check_power(const Audit& audit, const Loss& loss) {
   constexpr double tolerance = 0.05;
   constexpr Duration scan_time = 1s;
   const double measured_kw = loss.history_power_kw.value_or(0);
-  if (measured_kw == 0) {
+  // A later step starts at the level that the one before it has stated, which check_run_downs
+  // checks.
+  const auto is_earlier_step = [&](const Loss& other) {
+    return other.index < loss.index && other.contingency == loss.contingency && other.run_down &&
+           other.run_down->started_at == loss.run_down->started_at;
+  };
+  if (measured_kw == 0 || loss.is_recovery() ||
+      (loss.run_down && std::ranges::any_of(audit.run.losses, is_earlier_step))) {
     return;
   }
   const RunRecords& run = audit.run;
+  const double true_kw = loss.run_down ? loss.run_down->power_kw : loss.power_kw;
+  const TimePoint began_at = loss.run_down ? loss.run_down->started_at : loss.time;
   const Verdict verdict(
-      std::abs(measured_kw - loss.power_kw) <= tolerance * std::abs(loss.power_kw) + deadband_kw,
-      [&] {
-        const Interval scan{loss.time - scan_time, loss.voted_at};
+      std::abs(measured_kw - true_kw) <= tolerance * std::abs(true_kw) + deadband_kw, [&] {
+        const Interval scan{began_at - scan_time, loss.run_down ? began_at : loss.voted_at};
         const Outcome extremes = run.find_extremes(scan);
         return excuse_if(run.faults.has_step({"step_load", "restore", "close_by_hand"}, scan) ||
                              std::ranges::any_of(run.commands | std::views::join,
@@ -87,7 +95,7 @@ void check_power(const Audit& audit, const Loss& loss) {
       });
   audit.findings.check("P7 true power", verdict,
                        "the history has {:.1f} MW for event {}, which lost {:.1f} MW",
-                       measured_kw / 1000, loss.name, loss.power_kw / 1000.0);
+                       measured_kw / 1000, loss.name, true_kw / 1000);
 }
 
 void check_loss(const Audit& audit, const Loss& loss) {

@@ -59,6 +59,8 @@ void check_degraded_operation(const Audit& audit);
 void check_default_sheds(const Audit& audit);
 /// P7.
 void check_history(const Audit& audit);
+/// The parts of P7 and P8 that the steps of a run-down must meet.
+void check_run_downs(const Audit& audit);
 /// The part of P8 that requires a secure grid.
 void check_outcomes(const Audit& audit);
 /// P9, and the part of P8 that forbids a reclose without a cause.

@@ -108,6 +108,15 @@ class RecordReader {
         .voted_at = read_time(record, record.contains("vote_time_us") ? "vote_time_us" : "time_us"),
         .power_kw = static_cast<std::int32_t>(
             1000 * std::clamp(record.value("power_mw", 0.0), -1e6, 1e6))});
+    if (record.contains("remaining_mw")) {
+      loss.remaining_kw = std::lround(1000 * record.at("remaining_mw").get<double>());
+    }
+    if (const auto course = record.find("run_down"); course != record.end()) {
+      loss.run_down = {
+          read_time(*course, "start_us"), Duration(course->at("duration_us").get<std::int64_t>()),
+          1000 * course->at("power_mw").get<double>(),
+          course->contains("returned_us") ? read_time(*course, "returned_us") : TimePoint::max()};
+    }
     loss.event_ids = record.value("reported_ids", std::set<std::string>());
     loss.is_reported = !loss.event_ids.empty();
     loss.event_ids.insert(loss.event_id);
@@ -291,13 +300,27 @@ class RecordReader {
     for (const json& overload : record.value("overloads", json::array())) {
       outcome.overloads_mw[overload.at("branch")] = overload.at("flow_mw");
     }
+    auto run_down_ids = record.value("run_down_event_ids", std::multiset<std::string>());
+    const Interval span = run_down_ids.empty() ? Interval{}
+                                               : Interval{read_time(record, "start_time_us"),
+                                                          read_time(record, "end_time_us")};
+    for (const Loss& step : run_.losses) {
+      if (step.run_down && !step.is_recovery() && span.contains(step.run_down->started_at) &&
+          solved_losses_.insert(&step).second) {
+        outcome.losses.push_back(&step);
+      }
+    }
     for (const std::string id : record.at("event_ids")) {
+      if (run_down_ids.extract(id)) {
+        continue;
+      }
       const auto loss = std::ranges::find_if(run_.losses, [&](const Loss& candidate) {
-        return candidate.event_id == id && solved_losses_.insert(&candidate).second;
+        return candidate.event_id == id && !candidate.run_down && !candidate.is_recovery() &&
+               solved_losses_.insert(&candidate).second;
       });
       if (loss != run_.losses.end()) {
         outcome.losses.push_back(&*loss);
-      } else if (!record.value("run_down_event_ids", std::set<std::string>()).contains(id)) {
+      } else {
         run_.undetected_event_ids.push_back(id);
       }
     }

@@ -9,6 +9,7 @@
 #include "sim/audit/host_stalls.hpp"
 #include "sim/audit/json_records.hpp"
 #include "sim/audit/reference_table.hpp"
+#include "sim/audit/run_down.hpp"
 
 namespace ras::sim::audit {
 
@@ -45,7 +46,7 @@ struct HistoryEpisode {
   FeederSet tripped_feeders;
 };
 
-/// The physical loss of an element.
+/// The physical loss of an element, or one reported step of its run-down or return.
 struct Loss {
   std::size_t index = 0;
   std::string event_id;
@@ -57,6 +58,10 @@ struct Loss {
   TimePoint voted_at{};
   /// What the element carried.
   std::int32_t power_kw = 0;
+  /// What a supply delivers after a step; absent if nothing remains.
+  std::optional<std::int32_t> remaining_kw;
+  /// Set for each step of a run-down. Its time and powers are then the scheme's.
+  std::optional<RunDown> run_down;
   /// Whether it is in steps.jsonl alone: its power was just under its pickup, or another loss
   /// had just taken it, so that a relay can still show power. The scheme may report it or not.
   bool is_unloaded = false;
@@ -83,6 +88,8 @@ struct Loss {
   std::optional<Version> history_version;
   std::optional<std::int32_t> history_power_kw;
   StepDetails history_step;
+
+  bool is_recovery() const { return remaining_kw && *remaining_kw >= power_kw; }
 };
 
 struct Command {

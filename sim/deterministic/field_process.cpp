@@ -15,7 +15,7 @@ void FieldProcess::start_program(DiskContent disk) {
   if (id_.role == Role::detector) {
     node_ = std::make_unique<Detector>(
         id_, world_.layout,
-        list_monitored_elements(make_detector_lan_config(world_.model, id_.index / 2, {})),
+        list_monitored_elements(make_virtual_lan_config(world_.model, id_.index / 2)),
         default_image.id, read_clocks(), files_.journal);
   } else {
     node_ = std::make_unique<SubstationNode>(

@@ -36,14 +36,14 @@ void Network::change_model(const std::function<void(NetworkModel&)>& change) {
 
 void Network::record_message(const ReceivedMessage& message) {
   if (const auto* const notice = std::get_if<EventNotice>(&message.message)) {
-    world_.plant.name_loss(notice->event.id, notice->event.detected_at);
+    world_.plant.name_loss(notice->event);
   } else if (const auto* const confirmation = std::get_if<Confirmation>(&message.message)) {
     for (const EventRecord& event : confirmation->events) {
       world_.log("{} confirms {} of {:.3f} s, on version {}, at its time {:.3f} s",
                  to_string(message.sender), to_string(event.id),
                  to_seconds(event.detected_at - world_.start_time), event.table.version,
                  to_seconds(confirmation->sent_at - world_.start_time));
-      world_.plant.name_loss(event.id, event.detected_at);
+      world_.plant.name_loss(event);
     }
   } else if (const auto* const acknowledgement = std::get_if<Acknowledgement>(&message.message)) {
     for (const TripRecord& trip : acknowledgement->trips) {

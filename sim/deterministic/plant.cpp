@@ -6,6 +6,7 @@
 #include "grid/measurement_points.hpp"
 #include "sim/deterministic/field_process.hpp"
 #include "sim/deterministic/world.hpp"
+#include "sim/runner/step_detections.hpp"
 
 namespace ras::sim::deterministic {
 namespace {
@@ -93,28 +94,18 @@ void Plant::trip_element(ContingencyId contingency, TripMode mode, Duration run_
     const auto terminals = get_terminals(world_.model, world_.model.contingencies[contingency]);
     outcomes_.add_loss(std::to_string(losses_.size()), now, run_down_time);
     losses_.push_back({now, contingency, *power_mw, list_seeing_sites(terminals, mode)});
-    losses_.back().is_run_down = run_down_time > 0s;
-    losses_.back().is_detected = run_down_time == 0s;
-    world_.scheduler.schedule_after(
-        max_relay_delay,
-        [this, index = losses_.size() - 1, end = now + run_down_time] { time_loss(index, end); });
+    losses_.back().run_down_time = run_down_time;
+    world_.scheduler.schedule_after(max_relay_delay,
+                                    [this, index = losses_.size() - 1] { time_loss(index); });
   }
   grid_.trip_element(contingency, run_down_time);
 }
 
-void Plant::time_loss(std::size_t index, TimePoint power_ends_at) {
-  Loss& loss = losses_[index];
-  const TripTimes& trip = relays_.get_relays(loss.contingency).get_last_trip();
-  if (loss.is_run_down && loss.is_detected) {
-    return;
-  }
-  if (!loss.is_run_down || (trip.tripped_at == loss.time && trip.voted_at)) {
+void Plant::time_loss(std::size_t index) {
+  if (Loss& loss = losses_[index]; loss.run_down_time == 0s) {
+    const TripTimes& trip = relays_.get_relays(loss.contingency).get_last_trip();
     loss.time = trip.detected_at.value_or(loss.time);
     loss.voted_at = trip.voted_at.value_or(loss.time);
-    loss.is_detected = true;
-  } else if (world_.get_time() < power_ends_at + 1s) {
-    world_.scheduler.schedule_after(max_relay_delay,
-                                    [=, this] { time_loss(index, power_ends_at); });
   }
 }
 
@@ -143,14 +134,30 @@ void Plant::run_meter_filters() {
   }
 }
 
-void Plant::name_loss(const EventId& event, TimePoint detected_at) {
+void Plant::name_loss(const EventRecord& report) {
+  const EventId& event = report.id;
+  const TimePoint detected_at = report.detected_at;
   if (!reported_events_.emplace(event, detected_at).second) {
     return;
   }
+  const auto latest =
+      std::ranges::find(losses_.rbegin(), losses_.rend(), event.contingency, &Loss::contingency);
+  const bool is_in_run_down = latest != losses_.rend() && latest->run_down_time > 0s &&
+                              world_.get_time() <= latest->time + latest->run_down_time + 2s;
+  if (!event.is_test && (report.remaining_kw || is_in_run_down)) {
+    // A confirmation can repeat the report with a corrected time.
+    if (!report.clock_correction || report.clock_correction == 0us) {
+      step_reports_.emplace_back(report).detected_at = world_.get_time();
+    }
+    if (!is_in_run_down || is_surplus_step(report)) {
+      return;
+    }
+  }
   // A detector's clock can be wrong, or its report late.
   const auto get_distance = [&](const Loss& loss) {
-    return loss.contingency != event.contingency
-               ? Duration::max()
+    return loss.contingency != event.contingency ? Duration::max()
+           : is_in_run_down
+               ? world_.get_time() - loss.time
                : std::min(std::chrono::abs(detected_at - loss.time), world_.get_time() - loss.time);
   };
   const auto loss = std::ranges::min_element(losses_, {}, get_distance);
@@ -158,12 +165,6 @@ void Plant::name_loss(const EventId& event, TimePoint detected_at) {
       (loss->reported_ids.empty() || get_distance(*loss) <= 2s) &&
       std::ranges::count(loss->reported_ids, to_string(event)) == 0) {
     loss->reported_ids.push_back(to_string(event));
-    // A run-down is real from its start, so a detector may report it before a fifth has gone.
-    if (!loss->is_detected && !grid_.is_element_in_service(event.contingency)) {
-      const TripTimes& trip = relays_.get_relays(event.contingency).get_last_trip();
-      loss->time = loss->voted_at = trip.voted_at.value_or(world_.get_time());
-      loss->is_detected = true;
-    }
   }
 }
 
@@ -202,20 +203,26 @@ void Plant::record_sample() {
 
 void Plant::finish_records() {
   outcomes_.close_episode();
+  std::vector<nlohmann::json> detections;
   for (std::uint32_t unused_sequence = 0; Loss & loss : losses_) {
     loss.event_id = loss.reported_ids.empty()
                         ? to_string(EventId{loss.contingency, --unused_sequence})
                         : loss.reported_ids.front();
-    if (!loss.is_detected) {
-      continue;
+    detections.push_back({{"time_us", to_microseconds(loss.time)},
+                          {"event_id", loss.event_id},
+                          {"reported_ids", loss.reported_ids},
+                          {"contingency", loss.contingency},
+                          {"power_mw", loss.power_mw},
+                          {"vote_time_us", to_microseconds(loss.voted_at)},
+                          {"detector_sites", loss.detector_sites}});
+    if (loss.run_down_time > 0s) {
+      detections.back()["run_down"] =
+          describe_run_down(loss.time, loss.run_down_time, loss.power_mw);
     }
-    world_.add_record("detections", {{"time_us", to_microseconds(loss.time)},
-                                     {"event_id", loss.event_id},
-                                     {"reported_ids", loss.reported_ids},
-                                     {"contingency", loss.contingency},
-                                     {"power_mw", loss.power_mw},
-                                     {"vote_time_us", to_microseconds(loss.voted_at)},
-                                     {"detector_sites", loss.detector_sites}});
+  }
+  for (nlohmann::json& detection :
+       add_step_detections(std::move(detections), world_.records["steps"], step_reports_)) {
+    world_.add_record("detections", std::move(detection));
   }
   for (nlohmann::json& episode : episodes_) {
     for (const char* key : {"event_ids", "run_down_event_ids"}) {

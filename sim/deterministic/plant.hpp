@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "scheme/protocol/messages.hpp"
 #include "sim/deterministic/relay_driver.hpp"
 #include "sim/equipment/outcome_recorder.hpp"
 
@@ -33,7 +34,7 @@ class Plant {
   void execute_unit_command(UnitId unit, const BreakerCommand& command);
 
   /// Gives the scheme's ID to the loss that a detector reports, unless it has one.
-  void name_loss(const EventId& event, TimePoint detected_at);
+  void name_loss(const EventRecord& report);
   /// Adds the records that have event IDs.
   void finish_records();
 
@@ -49,16 +50,14 @@ class Plant {
     double power_mw = 0;
     std::vector<std::uint32_t> detector_sites;
     TimePoint voted_at = time;
-    bool is_run_down = false;
-    /// A run-down is no loss until its relays have voted, or a detector has reported it.
-    bool is_detected = true;
+    Duration run_down_time{};
     /// The IDs under which detectors have reported it.
     std::vector<std::string> reported_ids;
     std::string event_id;
   };
 
-  /// Gives losses_[index] the times of its relays. In a run-down it repeats itself until they vote.
-  void time_loss(std::size_t index, TimePoint power_ends_at);
+  /// Gives losses_[index] the times of its relays.
+  void time_loss(std::size_t index);
   void run_meter_filters();
   void publish_measurements();
   void publish_points(NodeId node, std::span<const PointId> points);
@@ -79,6 +78,8 @@ class Plant {
   OutcomeRecorder outcomes_;
   std::vector<Loss> losses_;
   std::set<std::pair<EventId, TimePoint>> reported_events_;
+  /// Those of run-downs and returns, each dated by its first message.
+  std::vector<EventRecord> step_reports_;
   /// From a command to the movement of the breaker.
   Duration breaker_time_;
   /// By substation: every point, and those that are not feeders.

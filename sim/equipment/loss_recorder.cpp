@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/time_units.hpp"
+#include "sim/equipment/outcome_recorder.hpp"
 
 namespace ras::sim {
 namespace {
@@ -27,12 +28,9 @@ TimePoint LossRecorder::observe_panel(const RelayPanel& panel, const ElementCond
       loss_ = Loss{{panel.get_contingency(), element_->trip_count},
                    *power_mw,
                    list_seeing_sites(element_->terminals, condition.mode),
-                   condition.run_down_time > 0s ? no_deadline : now + record_delay};
+                   now + record_delay,
+                   condition.run_down_time};
     }
-  }
-  // A run-down that is reversed before the vote is no loss.
-  if (loss_ && loss_->due_at == no_deadline && panel.get_trip_time(condition) != tripped_at_) {
-    loss_.reset();
   }
   if (!loss_) {
     return no_deadline;
@@ -43,24 +41,27 @@ TimePoint LossRecorder::observe_panel(const RelayPanel& panel, const ElementCond
   }
   if (progress == RelayPanel::Progress::voted) {
     store_first_time(element_->voted_at, tripped_at_, now);
-    loss_->due_at = std::min(loss_->due_at, now + record_delay);
   }
   return loss_->due_at;
 }
 
 void LossRecorder::record_loss(RecordFile& detections, TimePoint now) {
-  if (!loss_ || now < loss_->due_at || loss_->due_at == no_deadline) {
+  if (!loss_ || now < loss_->due_at) {
     return;
   }
   if (site_ == (loss_->sites.empty() ? site_ : loss_->sites.front())) {
     const TimePoint detected_at = std::max(tripped_at_, element_->detected_at.load());
-    detections.add_record(
-        {{"time_us", to_microseconds(detected_at)},
-         {"event_id", to_string(loss_->id)},
-         {"contingency", loss_->id.contingency},
-         {"power_mw", loss_->power_mw},
-         {"vote_time_us", to_microseconds(std::max(detected_at, element_->voted_at.load()))},
-         {"detector_sites", loss_->sites}});
+    nlohmann::json record = {
+        {"time_us", to_microseconds(detected_at)},
+        {"event_id", to_string(loss_->id)},
+        {"contingency", loss_->id.contingency},
+        {"power_mw", loss_->power_mw},
+        {"vote_time_us", to_microseconds(std::max(detected_at, element_->voted_at.load()))},
+        {"detector_sites", loss_->sites}};
+    if (loss_->run_down_time > 0s) {
+      record["run_down"] = describe_run_down(tripped_at_, loss_->run_down_time, loss_->power_mw);
+    }
+    detections.add_record(record);
   }
   loss_.reset();
 }

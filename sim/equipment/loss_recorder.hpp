@@ -23,8 +23,8 @@ class LossRecorder {
     EventId id;
     double power_mw = 0;
     std::vector<std::uint32_t> sites;
-    /// no_deadline until the relays have voted for a run-down.
     TimePoint due_at{};
+    Duration run_down_time{};
   };
 
   std::uint32_t site_;

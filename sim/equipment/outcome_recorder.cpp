@@ -95,6 +95,12 @@ nlohmann::json OutcomeRecorder::make_sample(TimePoint time) const {
           {"max_loading_percent", grid_.get_max_loading_percent()}};
 }
 
+nlohmann::json describe_run_down(TimePoint started_at, Duration duration, double power_mw) {
+  return {{"start_us", to_microseconds(started_at)},
+          {"duration_us", duration.count()},
+          {"power_mw", power_mw}};
+}
+
 nlohmann::json describe_command(const BreakerCommand& command, TimePoint received_at) {
   const bool is_trip = command.action == BreakerAction::trip;
   nlohmann::json record = {{"time_us", to_microseconds(received_at)},

@@ -51,4 +51,7 @@ class OutcomeRecorder {
 /// The members of a line of breakers.jsonl that are copied from the command.
 nlohmann::json describe_command(const BreakerCommand& command, TimePoint received_at);
 
+/// The member run_down of a line of detections.jsonl.
+nlohmann::json describe_run_down(TimePoint started_at, Duration duration, double power_mw);
+
 }  // namespace ras::sim

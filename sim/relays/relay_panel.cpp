@@ -10,13 +10,14 @@ constexpr goose::Publisher::Options publisher_options{.min_interval = 4ms, .max_
 constexpr Duration retransmission_duration = 500ms;
 /// An element whose power ended longer ago than this is opened, but nothing is lost.
 constexpr Duration max_power_age = 500ms;
-constexpr double run_down_dropout_share = 0.8;
 
 goose::Member make_member(const RelayMapping& mapping, RelayInput input, double output) {
   const bool is_set = (output != 0) != mapping.is_inverted[input];
   switch (input) {
     case RelayInput::value:
       return output / mapping.scale;
+    case RelayInput::voltage:
+      return output;
     case RelayInput::position:
       return is_set ? goose::position_closed : goose::position_open;
     case RelayInput::operation_count:
@@ -64,7 +65,6 @@ TimePoint RelayPanel::run_cycle(const ElementCondition& condition, double flow_m
   // The flow is read again just before a scheduled trip, since an earlier one may have changed it.
   const TimePoint last_reading_at = condition.trips_at - 5ms;
   TimePoint deadline = last_reading_at > now ? last_reading_at : no_deadline;
-  track_run_down(condition, now);
   for (auto& [number, relay] : relays_) {
     relay.scan_inputs(condition, carried_mw_, now);
     deadline = std::min(deadline, relay.get_deadline(condition, now));
@@ -73,21 +73,6 @@ TimePoint RelayPanel::run_cycle(const ElementCondition& condition, double flow_m
     deadline = std::min(deadline, publish_block(block, relays_.at(block.mapping.relay), now, send));
   }
   return deadline;
-}
-
-void RelayPanel::track_run_down(const ElementCondition& condition, TimePoint now) {
-  const bool is_out = now >= condition.trips_at;
-  if (is_out ? condition.trips_at != run_down_started_at_
-             : now > run_down_seen_at_ + max_power_age) {
-    run_down_start_mw_.clear();
-  }
-  if (is_out && condition.run_down_time > 0s) {
-    run_down_started_at_ = condition.trips_at;
-    run_down_seen_at_ = now;
-    for (const auto& [number, relay] : relays_) {
-      run_down_start_mw_.try_emplace(number, std::abs(relay.get_outputs()[RelayInput::value]));
-    }
-  }
 }
 
 TimePoint RelayPanel::publish_block(Block& block, const SimulatedRelay& relay, TimePoint now,
@@ -106,8 +91,12 @@ TimePoint RelayPanel::publish_block(Block& block, const SimulatedRelay& relay, T
       const goose::Member member = make_member(block.mapping, input, relay.get_outputs()[input]);
       if (std::exchange(block.members[*index], member) != member) {
         has_changed = true;
+        const bool is_analogue = input == RelayInput::value || input == RelayInput::voltage;
         block.retransmits_until =
-            input == RelayInput::value ? block.retransmits_until : now + retransmission_duration;
+            is_analogue ? block.retransmits_until : now + retransmission_duration;
+        if (input == RelayInput::position && block.mapping.time) {
+          block.members[*block.mapping.time] = relay.read_clock(now);
+        }
       }
     }
   }
@@ -140,13 +129,9 @@ RelayPanel::Progress RelayPanel::get_progress() const {
     if (const RelayFailure failure = relay.get_failure();
         failure != false_trip && failure != stuck && failure != silent) {
       const auto& outputs = relay.get_outputs();
-      const bool is_switched_off = outputs[RelayInput::position] == 0 ||
-                                   outputs[RelayInput::loss_signal] != 0 ||
-                                   !run_down_start_mw_.empty();
-      const bool has_dropped_out = outputs[RelayInput::power_element] == 0 ||
-                                   (!run_down_start_mw_.empty() &&
-                                    std::abs(outputs[RelayInput::value]) <
-                                        run_down_dropout_share * run_down_start_mw_.at(number));
+      const bool is_switched_off =
+          outputs[RelayInput::position] == 0 || outputs[RelayInput::loss_signal] != 0;
+      const bool has_dropped_out = outputs[RelayInput::power_element] == 0;
       is_indicated |= is_switched_off || has_dropped_out;
       vote_count += is_switched_off && has_dropped_out ? 1 : 0;
       ++working_count;
@@ -155,7 +140,7 @@ RelayPanel::Progress RelayPanel::get_progress() const {
   if (vote_count >= std::clamp(working_count, 1, 2)) {
     return Progress::voted;
   }
-  return is_indicated && run_down_start_mw_.empty() ? Progress::indicated : Progress::none;
+  return is_indicated ? Progress::indicated : Progress::none;
 }
 
 }  // namespace ras::sim

@@ -14,8 +14,7 @@ class RelayPanel {
   /// Receives a message and the index of its subscription.
   using Sender = std::function<void(std::size_t, const goose::Pdu&)>;
 
-  /// How much of a trip the working relays have published. In a run-down the loss signal alone is
-  /// no indication, and a value that has fallen by a fifth counts as a dropout.
+  /// How much of a trip the working relays have published.
   enum class Progress : std::uint8_t {
     none,
     indicated,  ///< One has published a contact, a signal or the dropout of its power element.
@@ -33,11 +32,6 @@ class RelayPanel {
   /// The true flow that a trip at the time has interrupted; absent if the element was idle.
   std::optional<double> find_lost_power_mw(TimePoint tripped_at) const;
   Progress get_progress() const;
-  /// The start of the trip that get_progress is about. The relays can still vote for a run-down
-  /// just after it has been reversed, since their scans lag.
-  TimePoint get_trip_time(const ElementCondition& condition) const {
-    return run_down_start_mw_.empty() ? condition.trips_at : run_down_started_at_;
-  }
 
  private:
   struct Block {
@@ -53,7 +47,6 @@ class RelayPanel {
     TimePoint changed_at{};
   };
 
-  void track_run_down(const ElementCondition& condition, TimePoint now);
   /// Returns when its next retransmission is due.
   static TimePoint publish_block(Block& block, const SimulatedRelay& relay, TimePoint now,
                                  const Sender& send);
@@ -62,10 +55,6 @@ class RelayPanel {
   std::map<std::uint8_t, SimulatedRelay> relays_;
   std::vector<Block> blocks_;
   double carried_mw_ = 0;
-  /// By relay, its value at the start of a run-down. Empty in any other condition.
-  std::map<std::uint8_t, double> run_down_start_mw_;
-  TimePoint run_down_started_at_{};
-  TimePoint run_down_seen_at_{};
   /// From when carried_mw_ reaches the pickup until it falls below the dropout.
   bool has_power_ = false;
   /// The flow when has_power_ last held, and that time.

@@ -17,6 +17,7 @@ constexpr Duration analogue_scan_period = 250ms;
 constexpr Duration analogue_decay_time = 40ms;
 /// The real power that a fault draws, as a share of the flow before it.
 constexpr double fault_power_share = 0.3;
+constexpr double fault_voltage_pu = 0.5;
 constexpr double max_gain_error = 0.005;
 /// Of the deadband and of the residual reading, in pickups.
 constexpr double max_error_pickups = 0.4;
@@ -114,6 +115,7 @@ void SimulatedRelay::scan_analogue(const ElementCondition& condition, double car
   if (!state.is_carrying && !state.has_fault_current) {
     share = std::max(0.0, 1 - 1.0 * (scanned_at - condition.trips_at) / analogue_decay_time);
   }
+  measured_[voltage] = state.has_fault_current ? fault_voltage_pu : 1;
   const double reading_mw =
       share * imperfections_.gain * carried_mw + (1 - share) * imperfections_.residual_mw;
   if (std::abs(reading_mw - measured_[value]) > imperfections_.deadband_mw) {

@@ -5,11 +5,15 @@
 
 namespace ras::sim {
 
+StationLanConfig make_virtual_lan_config(const GridModel& model, std::uint32_t site) {
+  return make_detector_lan_config(model, site, {}, max_relay_count, site % 2 == 1);
+}
+
 VirtualRelays::VirtualRelays(const GridModel& model, ContingencyId contingency, std::uint64_t seed,
                              TimePoint now) {
   const ElementTerminals terminals = get_terminals(model, model.contingencies[contingency]);
   for (const std::uint32_t site_index : list_contingency_sites(model.contingencies[contingency])) {
-    const StationLanConfig config = make_detector_lan_config(model, site_index, {});
+    const StationLanConfig config = make_virtual_lan_config(model, site_index);
     const auto settings =
         std::ranges::find(config.elements, contingency, &ElementSettings::contingency);
     Site& site =
@@ -31,8 +35,8 @@ TimePoint VirtualRelays::run_cycle(const ElementCondition& condition, double flo
               site.subscribers.at(index).handle_message(pdu, now, members_).relay_message);
     };
     deadline = std::min(deadline, site.panel.run_cycle(condition, flow_mw, now, std::cref(send)));
-    if (const TimePoint tripped_at = site.panel.get_trip_time(condition); now >= tripped_at) {
-      record_progress(site.panel.get_progress(), tripped_at, now);
+    if (now >= condition.trips_at) {
+      record_progress(site.panel.get_progress(), condition.trips_at, now);
     }
   }
   return deadline;

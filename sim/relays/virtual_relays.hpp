@@ -13,7 +13,10 @@ struct TripTimes {
   std::optional<TimePoint> voted_at;
 };
 
-/// The relays of one element at all its sites, with the standard mapping, for a simulation in
+/// The standard mapping. Every second site also has the voltage, so that runs cover both kinds.
+StationLanConfig make_virtual_lan_config(const GridModel& model, std::uint32_t site);
+
+/// The relays of one element at all its sites, with that mapping, for a simulation in
 /// virtual time. Their messages pass through the daemons' own GOOSE subscribers.
 class VirtualRelays {
  public:

@@ -34,9 +34,11 @@ std::vector<Json*> find_ids(Json& record) {
   if (const auto id = record.find("event_id"); id != record.end() && id->is_string()) {
     ids.push_back(&*id);
   }
-  if (const auto list = record.find("event_ids"); list != record.end()) {
-    for (Json& id : *list) {
-      ids.push_back(&id);
+  for (const char* const key : {"event_ids", "run_down_event_ids"}) {
+    if (const auto list = record.find(key); list != record.end()) {
+      for (Json& id : *list) {
+        ids.push_back(&id);
+      }
     }
   }
   return ids;
@@ -48,7 +50,8 @@ void rename_events(const fs::path& path, const Renaming& renaming) {
   }
   std::string text;
   visit_records(path, [&](Json& record) {
-    for (Json* const id : find_ids(record)) {
+    for (Json* const id :
+         record.contains("reported_ids") ? std::vector<Json*>() : find_ids(record)) {
       if (const auto renamed = renaming.find(id->get<std::string>()); renamed != renaming.end()) {
         *id = renamed->second;
       }
@@ -82,6 +85,7 @@ class SchemeEvents {
   bool is_stored(const std::string& id) const { return stored_ids_.contains(id); }
   bool is_used(const std::string& id) const { return first_seen_us_.contains(id) || is_stored(id); }
 
+  void take_name(const std::string& id) { taken_ids_.insert(id); }
   /// The names of the loss, those in the history first. Each name is returned for one loss only.
   std::vector<std::string> take_names(ContingencyId contingency, std::int64_t time_us) {
     std::vector<std::string> names;
@@ -109,7 +113,20 @@ void unify_event_ids(const fs::path& directory) {
   SchemeEvents events(directory);
   Renaming equipment_ids;
   Renaming scheme_ids;
+  // The line of a step has the scheme's ID already.
   visit_records(directory / record_names::detections, [&](Json& detection) {
+    if (detection.contains("reported_ids")) {
+      const std::string name = detection.at("event_id");
+      events.take_name(name);
+      if (detection.contains("run_down")) {
+        equipment_ids.try_emplace(detection.at("loss_id"), name);
+      }
+    }
+  });
+  visit_records(directory / record_names::detections, [&](Json& detection) {
+    if (detection.contains("reported_ids")) {
+      return;
+    }
     const std::string own_name = detection.at("event_id");
     const auto names = events.take_names(detection.at("contingency"), detection.at("time_us"));
     if (names.empty() && events.is_used(own_name)) {

@@ -5,6 +5,8 @@
 
 #include "sim/runner/console_output.hpp"
 #include "sim/runner/event_labels.hpp"
+#include "sim/runner/output_directory.hpp"
+#include "sim/runner/step_detections.hpp"
 
 namespace ras::sim {
 namespace {
@@ -115,6 +117,35 @@ std::vector<json> wait_for_episodes(Cluster& cluster) {
   return episodes.value_or(std::vector<json>{});
 }
 
+/// Rewrites detections.jsonl with the steps that the history has.
+void add_stored_steps(const std::filesystem::path& directory) {
+  const auto read_power_kw = [](const json& episode, const char* key, std::size_t index) {
+    const json& power_kw = episode.at(key).at(index);
+    return power_kw.is_null() ? std::nullopt : std::optional(power_kw.get<std::int32_t>());
+  };
+  std::vector<EventRecord> reports;
+  for (const json& episode : read_records(directory, "episodes.jsonl")) {
+    std::size_t index = episode.value("carried_event_count", 0U);
+    // The previous release reports no steps.
+    for (const std::int64_t time_us : episode.value("own_event_times_us", json::array())) {
+      const auto id = parse_event_id(episode.at("event_ids").at(index).get<std::string>());
+      if (id && !id->is_test) {
+        reports.push_back({.id = *id,
+                           .detected_at = TimePoint(Duration(time_us)),
+                           .power_kw = read_power_kw(episode, "event_powers_kw", index),
+                           .remaining_kw = read_power_kw(episode, "event_remaining_kw", index)});
+      }
+      ++index;
+    }
+  }
+  std::string text;
+  for (const json& line : add_step_detections(read_records(directory, record_names::detections),
+                                              read_records(directory, "steps.jsonl"), reports)) {
+    text += line.dump() + "\n";
+  }
+  write_text_file(directory / record_names::detections, text);
+}
+
 }  // namespace
 
 std::vector<json> read_records(const std::filesystem::path& directory, const char* name) {
@@ -181,6 +212,7 @@ std::vector<json> list_paths(const json& detection, const GridModel& grid,
 
 void write_paths(const std::filesystem::path& directory, const GridModel& grid,
                  const AvailabilityHistory& availability) {
+  add_stored_steps(directory);
   unify_event_ids(directory);
   RecordFile file(directory, "paths.jsonl");
   for (const json& detection : read_records(directory, record_names::detections)) {

@@ -149,9 +149,12 @@ def check_drift_is_measured(records):
 
 def check_run_down_and_return(records):
     (start,) = records.find_records("steps", action="run_down")
-    (loss,) = records.find_records("detections")
-    assert loss["time_us"] - start["time_us"] > 350_000, "a fifth of the power has gone by then"
-    check_last_event_trips_in_full(records)
+    first, last, recovery = records.find_records("detections")[:3]
+    assert first["time_us"] - start["time_us"] > 350_000, "a fifth of the power has gone by then"
+    assert 0 < first["remaining_mw"] == last["power_mw"] and "remaining_mw" not in last
+    assert recovery["remaining_mw"] > recovery["power_mw"] == 0
+    shed_mw = sum(trip["load_mw"] for trip in records.find_records("breakers", operated=True))
+    assert 0 < shed_mw < 1.1 * first["power_mw"]
     samples = [sample["frequency_hz"] for sample in records.find_records("frequency")]
     assert samples[-1] > min(samples) + 0.1
 

@@ -1,7 +1,6 @@
 // The power that a loss reports.
 
 #include "tests/detection/site_fixture.hpp"
-#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -76,7 +75,8 @@ TEST_F(LostPowerTest, ARunDownOfAMinuteIsALoss) {
   for (int second = 1; second <= 40; ++second) {
     publish_for({{value, 150 - 2.5 * second}}, 1s);
   }
-  EXPECT_KNOWN_BUG(!events.empty());
+  ASSERT_THAT(events, testing::Not(IsEmpty()));
+  EXPECT_EQ(events[0].power_kw, 150'000);
 }
 
 TEST_F(LostPowerTest, ARestartWithinTheRunDownTimeIsNoSecondLoss) {

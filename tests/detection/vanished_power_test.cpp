@@ -1,7 +1,6 @@
 // Power that vanishes behind a closed breaker, with no loss signal.
 
 #include "tests/detection/site_fixture.hpp"
-#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -63,7 +62,13 @@ TEST_F(VanishedPowerTest, ADipInOneSlowScanIsNoLoss) {
     publish_for({{value, 0}}, interval);
     publish_for({{value, 150}}, 2s);
   }
-  EXPECT_KNOWN_BUG(events.empty());
+  EXPECT_THAT(events, IsEmpty());
+}
+
+TEST_F(VanishedPowerTest, TheStatusHasTheMeasuredScanInterval) {
+  EXPECT_EQ(get_status().scan_interval, 0);
+  publish_scans(350ms);
+  EXPECT_EQ(get_status().scan_interval * ElementStatus::scan_interval_unit, 350ms);
 }
 
 TEST_F(VanishedPowerTest, AFastScanOrAPowerElementAddsNoDelay) {
@@ -84,14 +89,21 @@ TEST_F(VanishedPowerTest, ASlowScanAfterAPulsedLossSignalIsNoSecondLoss) {
   EXPECT_THAT(events, SizeIs(1));
 }
 
-TEST_F(VanishedPowerTest, ALinesVoteDoesNotOutlastTheEventThatExplainsIt) {
+TEST_F(VanishedPowerTest, ALinesPowerThatReturnsJustAfterAnotherEventIsNoLoss) {
   site.set_supply(0, false);
   publish_scans(500ms);
   site.get_numbering().add_event({1, 1}, TimePoint(now), TimePoint(now));
-  run_for(490ms);
-  for (int index = 0; index < 40; ++index) {
-    publish_for({{value, 0}}, 50ms);
-  }
+  run_for(100ms);
+  publish_for({{value, 0}}, 750ms);
+  publish_for({{value, -40}}, 3s);
+  EXPECT_THAT(events, IsEmpty());
+}
+
+TEST_F(VanishedPowerTest, ARadialLineThatLosesItsSupplysPowerIsNoLoss) {
+  site.set_supply(0, false);
+  site.set_supplies_behind(0, {1});
+  site.get_numbering().add_event({1, 1}, TimePoint(now), TimePoint(now));
+  publish_for({{value, 0}}, 5s);
   EXPECT_THAT(events, IsEmpty());
 }
 

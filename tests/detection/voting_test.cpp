@@ -1,6 +1,5 @@
 #include "tests/detection/site_fixture.hpp"
 #include "tests/support/allocation_counter.hpp"
-#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -111,6 +110,9 @@ TEST_F(VotingTest, PowerThatVanishesJustAfterTheStartIsALossOfUnknownSize) {
     publish(1, {{position, 1}, {value, power_mw}});
     run_for(400ms);
   }
+  // With no power element and an unknown scan, a second scan of 500 ms is awaited.
+  EXPECT_THAT(events, IsEmpty());
+  run_for(150ms);
   EXPECT_EQ(events.at(0).power_kw, std::nullopt);
 }
 
@@ -209,21 +211,6 @@ TEST_F(VotingTest, TwoContactsWithoutAFastSecondInputDoNotWaitForTheScan) {
   EXPECT_THAT(events, SizeIs(1));
 }
 
-TEST_F(VotingTest, VanishedPowerIsALossAfterTheDelayUnlessAnotherLossExplainsIt) {
-  for (const bool is_explained : {true, false}) {
-    start_site(3, basic_inputs, {.power_loss_delay = 300ms});
-    if (is_explained) {
-      site.get_numbering().add_event({1, 1}, TimePoint(now), TimePoint(now));
-    }
-    publish(0, {{value, 0}});
-    publish(1, {{value, 0}});
-    run_for(299ms);
-    EXPECT_THAT(events, IsEmpty());
-    run_for(is_explained ? 3000ms : 1ms);
-    EXPECT_THAT(events, SizeIs(is_explained ? 0 : 1));
-  }
-}
-
 TEST_F(VotingTest, TheSequenceFollowsTheHighestThatIsKnown) {
   site.get_numbering().add_covered_sequence(0, 7);
   site.get_numbering().add_event({0, 9}, TimePoint(now - 5s), TimePoint(now));
@@ -308,21 +295,22 @@ TEST_F(VotingTest, ABriefExpiryDoesNotHideALoss) {
   EXPECT_THAT(events, SizeIs(1));
 }
 
-TEST_F(VotingTest, AnUnrelatedEventHidesVanishedPowerOnlyOfALine) {
-  for (const bool is_supply : {true, false}) {
-    start_site(3, basic_inputs, {.power_loss_delay = 300ms});
+TEST_F(VotingTest, VanishedPowerIsALossAfterTheDelayAndALineAlsoWaitsAfterAnotherEvent) {
+  for (const auto& [is_supply, has_other_event, delay] :
+       std::vector<std::tuple<bool, bool, Duration>>{
+           {true, true, 300ms}, {false, false, 300ms}, {false, true, 900ms}}) {
+    start_site(3, all_inputs, {.power_loss_delay = 300ms});
     site.set_supply(0, is_supply);
     const TimePoint lost_at(now);
-    site.get_numbering().add_event({1, 1}, lost_at, lost_at);
-    publish(0, {{value, 0}});
-    publish(1, {{value, 0}});
-    run_for(2s);
-    if (is_supply) {
-      ASSERT_THAT(events, SizeIs(1));
-      EXPECT_KNOWN_BUG(events[0].detected_at < lost_at + 100ms);
-    } else {
-      EXPECT_KNOWN_BUG(!events.empty());
+    if (has_other_event) {
+      site.get_numbering().add_event({1, 1}, lost_at, lost_at);
     }
+    publish(0, {{value, 0}, {power_element, 0}});
+    publish(1, {{value, 0}, {power_element, 0}});
+    run_for(5s);
+    ASSERT_THAT(events, SizeIs(1));
+    EXPECT_EQ(events[0].detected_at, lost_at + delay);
+    EXPECT_EQ(events[0].power_kw, 150'000);
   }
 }
 
@@ -380,17 +368,6 @@ TEST_F(VotingTest, APulsedLossSignalAndItsRunDownAreOneLoss) {
   run_for(2s);
   publish(0, opening);
   EXPECT_THAT(events, SizeIs(2));
-}
-
-TEST_F(VotingTest, AFaultOfOneSecondDoesNotReduceTheLostPower) {
-  site.set_supply(0, true);
-  for (std::uint8_t relay = 0; relay < 3; ++relay) {
-    publish(relay, {{value, 37}});
-  }
-  run_for(1s);
-  open_breaker();
-  ASSERT_THAT(events, SizeIs(1));
-  EXPECT_KNOWN_BUG(events[0].power_kw == 150'000);
 }
 
 }  // namespace

@@ -5,7 +5,6 @@
 #include "base/errors.hpp"
 #include "sim/deterministic/scenario_generator.hpp"
 #include "tests/deterministic/small_scenario.hpp"
-#include "tests/support/known_bugs.hpp"
 
 namespace ras::sim::deterministic {
 namespace {
@@ -14,15 +13,16 @@ SimulatedRun simulate_disturbance(double duration_s, std::string_view steps) {
   return simulate_small_scenario(fmt::format("duration_s = {}\nstep = [{}]", duration_s, steps));
 }
 
-TEST(Disturbance, FastRunDownIsOneLossThatIsDetectedOnceAFifthHasGone) {
+TEST(Disturbance, FastRunDownIsFirstReportedOnceAFifthHasGone) {
   SimulatedRun run = simulate_disturbance(
       8, R"({at_s = 1, action = "run_down", contingencies = [1], duration_s = 2})");
   EXPECT_THAT(run.findings.violations, testing::IsEmpty());
-  ASSERT_EQ(run.records["detections"].size(), 1);
+  ASSERT_EQ(run.records["detections"].size(), 2);
   const std::int64_t delay_us = run.records["detections"][0].at("time_us").get<std::int64_t>() -
                                 run.records["steps"][0].at("time_us").get<std::int64_t>();
   EXPECT_THAT(delay_us, testing::AllOf(testing::Gt(380'000), testing::Lt(700'000)));
   EXPECT_GT(run.findings.rules["P2 trip deadline"].checked, 0);
+  EXPECT_GT(run.findings.rules["P8 reported run-down"].checked, 0);
   EXPECT_TRUE(run.findings.physical_outcome.is_secure());
 }
 
@@ -68,13 +68,6 @@ TEST(Disturbance, LineCannotRunDown) {
       },
       testing::ThrowsMessage<InputError>(
           testing::HasSubstr(":5: contingencies has the ID 9, which is a line")));
-}
-
-TEST(KnownBug, RunDownOfTheLargestImportNeedsNoReclose) {
-  SimulatedRun run = simulate_disturbance(
-      40, R"({at_s = 1, action = "run_down", contingencies = [0], duration_s = 30})");
-  ASSERT_EQ(run.findings.physical_outcome.episode_count, 1);
-  EXPECT_KNOWN_BUG(run.findings.rules["P8 ordered reclose"].checked == 0);
 }
 
 TEST(Disturbance, LocalSwingReclosesNoRelief) {

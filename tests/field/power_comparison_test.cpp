@@ -24,7 +24,11 @@ class PowerComparisonTest : public FieldFixture {
       table.common.contingencies[0] = {.power_kw = 300'000, .min_power_kw = 285'000};
       report_relay(1, scales.at(side) * power_mw);
       advance_to(now);
-      deliver_image(make_image(4, table));
+      // The section format of a table without a storm budget has no powers.
+      table.common.storm.assured_count = 3;
+      TableImage image = make_image(4, table);
+      image.header.format_level = format_level;
+      deliver_image(image);
       deliver(controller, Settlement{get_table_id(4), TimePoint(now)});
     }
     detectors.at(side) = std::move(node);
@@ -54,7 +58,7 @@ class PowerComparisonTest : public FieldFixture {
   void run_for(Duration duration) {
     for (const Duration end = now + duration; now < end; now += 10ms) {
       visit_detectors([&](std::uint32_t side) {
-        report_relay(1, scales.at(side) * power_mw);
+        report_relay(1, side == frozen_side ? 300 : scales.at(side) * power_mw);
         for (auto [item, last] = in_flight_.equal_range({now, side}); item != last && is_link_up;
              ++item) {
           deliver({Role::detector, 1 - side}, item->second);
@@ -87,8 +91,11 @@ class PowerComparisonTest : public FieldFixture {
 
   std::array<std::unique_ptr<FieldNode>, 2> detectors;
   std::array<double, 2> scales{1, 1};
+  /// Its value stays at 300 MW.
+  std::optional<std::uint32_t> frozen_side;
   double power_mw = 300;
   std::optional<float> meter_mw;
+  FormatLevel format_level = FormatLevel::level_0;
   bool has_table = true;
   bool is_link_up = true;
 
@@ -208,6 +215,72 @@ TEST_F(PowerComparisonTest, TheMeterExposesAFrozenDetector) {
   power_mw = 200;
   run_for(4s);
   expect_reports(200'000);
+}
+
+TEST_F(PowerComparisonTest, AFrozenValueLosesToOneThatKeepsChangingWithNoMeter) {
+  for (const double step_mw : {-50, 50}) {
+    power_mw = 300;
+    run_for(3s);
+    frozen_side = step_mw > 0 ? 0 : 1;
+    for (const double change_mw : {2 * step_mw, step_mw / 50}) {
+      power_mw += change_mw;
+      run_for(2500ms);
+    }
+    expect_reports(1000 * power_mw);
+  }
+}
+
+class WitnessTest : public PowerComparisonTest {
+ protected:
+  WitnessTest() { format_level = FormatLevel::level_1; }
+
+  /// What each report lets the entry rule count.
+  std::vector<std::int32_t> list_confirmed_powers_kw() {
+    std::vector<std::int32_t> powers_kw;
+    for (const EventRecord& report : open_breaker()) {
+      powers_kw.push_back(std::min(report.power_kw.value_or(0), report.witness_kw.value_or(0)));
+    }
+    return powers_kw;
+  }
+};
+
+TEST_F(WitnessTest, ThePartnerConfirmsARise) {
+  run_for(2s);
+  power_mw = 400;
+  run_for(200ms);
+  EXPECT_THAT(list_confirmed_powers_kw(), testing::ElementsAre(400'000, 400'000));
+}
+
+TEST_F(WitnessTest, ADetectorAloneConfirmsNothing) {
+  run_for(2s);
+  detectors[1].reset();
+  scales[0] = 10;
+  run_for(4s);
+  EXPECT_THAT(list_confirmed_powers_kw(), testing::ElementsAre(0));
+}
+
+TEST_F(WitnessTest, TheMeterConfirmsADetectorAlone) {
+  detectors[1].reset();
+  meter_mw = power_mw = 400;
+  run_for(4s);
+  EXPECT_THAT(list_confirmed_powers_kw(), testing::ElementsAre(400'000));
+}
+
+TEST_F(WitnessTest, OneFaultyDetectorNeverConfirmsItsOwnValue) {
+  for (const Duration age : {10ms, 100ms, 400ms, 3000ms}) {
+    scales = {1, 1};
+    run_for(3s);
+    scales[0] = 10;
+    run_for(age);
+    EXPECT_THAT(list_confirmed_powers_kw(), testing::Each(testing::Le(300'000)));
+  }
+}
+
+TEST_F(WitnessTest, TheMeterBoundsAnErrorThatBothDetectorsShare) {
+  meter_mw = 300;
+  scales = {10, 10};
+  run_for(4s);
+  EXPECT_THAT(list_confirmed_powers_kw(), testing::ElementsAre(300'000, 300'000));
 }
 
 TEST_F(PowerComparisonTest, ReadingsOfAnotherSiteOrAnOldDateAreDropped) {

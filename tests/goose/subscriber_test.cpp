@@ -365,7 +365,11 @@ TEST(MessageOrder, ALossInTheLastScanOfALongOutageIsRecent) {
   // The breaker opens with the twelfth scan, which is the first to arrive.
   pdu.state_number = 13;
   pdu.changed_at += 3s;
-  EXPECT_KNOWN_BUG(order.estimate_change_age(pdu, pdu.changed_at) <= 1s);
+  EXPECT_EQ(order.estimate_change_age(pdu, pdu.changed_at, pdu.changed_at - 100ms), 100ms);
+  EXPECT_EQ(order.estimate_change_age(pdu, pdu.changed_at, start_time + 500ms), 2500ms);
+  // With no time, or one that cannot be the change's, the loss is old: it must not shed twice.
+  EXPECT_GT(order.estimate_change_age(pdu, pdu.changed_at), 1s);
+  EXPECT_GT(order.estimate_change_age(pdu, pdu.changed_at, pdu.changed_at + 1h), 1s);
 }
 
 }  // namespace

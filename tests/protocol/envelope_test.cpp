@@ -191,9 +191,16 @@ TEST(Envelope, LargestMessagesFitOneDatagram) {
   const PointSample sample{{PointKind::feeder, UINT32_MAX}, 1.5F, true, true, time};
   Heartbeat heartbeat{time, 1h, table, time, table};
   heartbeat.drop_counts.fill(UINT32_MAX);
-  heartbeat.elements.assign(
-      ElementStatus::max_count_per_heartbeat,
-      {UINT32_MAX, 3, 3, 2, {255, 255, 255}, true, 1.5F, PowerStanding::refuted});
+  heartbeat.elements.assign(ElementStatus::max_count_per_heartbeat,
+                            {UINT32_MAX,
+                             3,
+                             3,
+                             2,
+                             {255, 255, 255},
+                             true,
+                             1.5F,
+                             PowerStanding::refuted,
+                             ElementStatus::max_scan_interval});
   Heartbeat substation_heartbeat{time, 1h, table, time, table};
   substation_heartbeat.drop_counts.fill(UINT32_MAX);
   substation_heartbeat.failed_paths.assign(Heartbeat::max_failed_path_count, 60'000);

@@ -87,9 +87,11 @@ class InventoryReader {
         continue;
       }
       const auto relays = table.find("relays");
+      const auto has_voltage = table.find("has_voltage");
       add_node(table, {Role::detector, detector}).station_lan = make_detector_lan_config(
           grid_, detector / 2, parse_station_link(table.get("station_lan"), Role::detector),
-          relays ? relays->as_integer<std::size_t>(1, max_relay_count) : max_relay_count);
+          relays ? relays->as_integer<std::size_t>(1, max_relay_count) : max_relay_count,
+          has_voltage && has_voltage->as_bool());
     }
     check_completeness();
     return connect_nodes();
@@ -106,7 +108,7 @@ class InventoryReader {
   }
 
   std::uint32_t resolve_detector(const TomlValue& table) const {
-    table.check_keys({"substation", "side", "listen", "station_lan", "relays"});
+    table.check_keys({"substation", "side", "listen", "station_lan", "relays", "has_voltage"});
     const auto site =
         std::ranges::find(grid_.detector_sites, resolve_substation(table.get("substation")));
     if (site == grid_.detector_sites.end()) {

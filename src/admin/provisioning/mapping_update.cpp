@@ -179,7 +179,8 @@ StationLanConfig update_detector_mapping(StationLanConfig mapping,
     if (std::ranges::none_of(mapped, [&](const MonitoredElement& other) {
           return other.settings.contingency == element.settings.contingency;
         })) {
-      add_monitored_element(element.settings, element.count_relays(), mapping);
+      add_monitored_element(element.settings, element.count_relays(),
+                            element.relays[0][RelayInput::voltage], mapping);
     }
   }
   return mapping;

@@ -17,6 +17,14 @@ struct EventArguments {
   }
 };
 
+std::string describe_event_subject(const Json& event) {
+  const std::string kind = event.value("kind", "opening");
+  return event.at("contingency_name").get<std::string>() + (kind == "opening" ? ""
+                                                            : kind == "recovery"
+                                                                ? " (recovery)"
+                                                                : " (partial loss)");
+}
+
 void list_events(Session& session, const ListArguments& arguments) {
   session.print_result(
       session.get_connection().fetch_items("/events", arguments.limit), [&](const Json& items) {
@@ -24,7 +32,7 @@ void list_events(Session& session, const ListArguments& arguments) {
                          "LATENCY MS"});
         for (const Json& event : items) {
           table.add_row({event.at("event_id"), format_time(event.at("detected_at_us")),
-                         event.at("contingency_name"), event.at("version"),
+                         describe_event_subject(event), event.at("version"),
                          event.at("target_count"), event.at("status_counts").at("tripped"),
                          format_decimal(event.at("tripped_mw")),
                          format_decimal(event.at("latency_ms"))});
@@ -107,6 +115,11 @@ void print_event_report(const Json& event, bool lists_all) {
   TextTable totals;
   totals.add_row({is_test ? "Functional test" : "Event", event.at("event_id")});
   totals.add_row({"Contingency", event.at("contingency_name")});
+  if (const Json remaining_mw = event.value("remaining_mw", Json()); !remaining_mw.is_null()) {
+    totals.add_row({event.at("kind") == "recovery" ? "Recovery (MW)" : "Partial loss (MW)",
+                    fmt::format("{:.1f} to {:.1f}", event.at("power_mw").get<double>(),
+                                remaining_mw.get<double>())});
+  }
   totals.add_row({"Detected", format_time(event.at("detected_at_us"))});
   totals.add_row({event.value("is_version_stated", true) ? "Version" : "Version (derived)",
                   event.at("version")});

@@ -182,7 +182,7 @@ struct HealthArguments {
 };
 
 void print_detection(const GridModel& grid, const Json& detections, bool lists_all) {
-  TextTable table({"CONTINGENCY", "DETECTION", "SITE", "RELAYS", "INPUT FAULTS"});
+  TextTable table({"CONTINGENCY", "DETECTION", "SITE", "RELAYS", "SCAN MS", "INPUT FAULTS"});
   for (ContingencyId id = 0; id < detections.size(); ++id) {
     const Json& detection = detections[id];
     Json faults = detection.at("input_faults");
@@ -192,7 +192,8 @@ void print_detection(const GridModel& grid, const Json& detections, bool lists_a
       if (lists_all || (is_abnormal && !grid.contingencies.at(id).is_retired)) {
         table.add_row({grid.contingencies.at(id).name, detection.at("state"),
                        grid.substations.at(grid.detector_sites.at(site.at("site"))).name,
-                       site.at("tolerance"), std::exchange(faults, Json::array())});
+                       site.at("tolerance"), site.value("max_scan_interval_ms", Json()),
+                       std::exchange(faults, Json::array())});
       }
     }
   }

@@ -136,6 +136,34 @@ std::size_t count_ready_relays(const FieldHealth& health, std::uint32_t site,
   return count;
 }
 
+std::optional<Duration> find_scan_interval(const FieldHealth& health, std::uint32_t site,
+                                           ContingencyId contingency) {
+  for (const NodeHealth& detector : std::span(health.detectors).subspan(2UL * site, 2)) {
+    if (const ElementHealth* const element = find_element(detector, contingency);
+        element != nullptr && element->status.scan_interval != 0) {
+      return element->status.scan_interval * ElementStatus::scan_interval_unit;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<FrequencyReading> find_frequency_reading(const GridModel& model,
+                                                       const TelemetryStore& telemetry,
+                                                       NodeId detector, TimePoint now) {
+  constexpr Duration max_age = 500ms;
+  const std::size_t count = model.substations.size();
+  for (std::size_t offset = 0; offset < count; ++offset) {
+    const auto id =
+        static_cast<SubstationId>((model.detector_sites[detector.index / 2] + offset) % count);
+    if (const PointRecord* const meter = telemetry.find_point({PointKind::frequency, id});
+        meter != nullptr && !meter->fault && now - meter->value_at <= max_age) {
+      return FrequencyReading{static_cast<float>(meter->value / model.frequency.nominal_hz - 1),
+                              meter->value_at};
+    }
+  }
+  return std::nullopt;
+}
+
 void update_element_health(const GridModel& model, const TelemetryStore& telemetry,
                            NodeHealth& detector) {
   const TimePoint now = std::ranges::max(detector.heard_at);
@@ -173,10 +201,12 @@ std::vector<PowerReading> compare_with_partner(const GridModel& model,
     if (!metered_mw || !status.power_mw || !status.power_standing) {
       continue;
     }
-    const bool lacks_support = (std::abs(*metered_mw) >= min_compared_pickups * pickup_mw &&
-                                status.power_standing != PowerStanding::verified) ||
-                               (!other_mw && !are_powers_agreeing(*status.power_mw, *metered_mw,
-                                                                  pickup_mw, max_meter_deviation));
+    // The meter is also the second source of a loss that exceeds the table's power.
+    const bool lacks_support =
+        (std::abs(*metered_mw) >= min_compared_pickups * pickup_mw &&
+         (status.power_standing != PowerStanding::verified ||
+          (!other_mw && contingency.kind != ContingencyKind::line))) ||
+        !are_powers_agreeing(*status.power_mw, *metered_mw, pickup_mw, max_meter_deviation);
     if ((differs || lacks_support) && readings.size() < PowerReadings::max_reading_count) {
       readings.push_back({status.contingency, *metered_mw, *metered_mw});
     }

@@ -31,6 +31,15 @@ DetectionHealth assess_detection(const GridModel& model, const FieldHealth& heal
 std::size_t count_ready_relays(const FieldHealth& health, std::uint32_t site,
                                ContingencyId contingency);
 
+/// The longest analogue scan of those relays, if a detector of the site has measured it.
+std::optional<Duration> find_scan_interval(const FieldHealth& health, std::uint32_t site,
+                                           ContingencyId contingency);
+
+/// For PowerReadings: from the meter at the detector's site, or else the next one that is current.
+std::optional<FrequencyReading> find_frequency_reading(const GridModel& model,
+                                                       const TelemetryStore& telemetry,
+                                                       NodeId detector, TimePoint now);
+
 /// Stores the statuses in the detector's latest heartbeat, and compares each with the power that
 /// the element's substation measures. Ignores an element that the detector does not watch.
 void update_element_health(const GridModel& model, const TelemetryStore& telemetry,

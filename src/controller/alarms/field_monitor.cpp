@@ -53,10 +53,15 @@ bool FieldMonitor::add_heartbeat(NodeId sender, const Heartbeat& heartbeat, std:
   if (sender.role == Role::detector) {
     auto readings = compare_with_partner(context_.model, context_.telemetry,
                                          health_.detectors[sender.index ^ 1], node);
-    if (!readings.empty()) {
-      context_.outbox.messages.push_back({Destination::to_node(sender),
-                                          PowerReadings{now, sender, std::move(readings)},
-                                          plane == 0 ? Planes::a : Planes::b});
+    const auto frequency =
+        heartbeat.needs_frequency
+            ? find_frequency_reading(context_.model, context_.telemetry, sender, now)
+            : std::nullopt;
+    if (!readings.empty() || frequency) {
+      context_.outbox.messages.push_back(
+          {Destination::to_node(sender),
+           PowerReadings{now, sender, std::move(readings), false, frequency},
+           plane == 0 ? Planes::a : Planes::b});
     }
   }
   return true;

@@ -6,6 +6,7 @@
 #include "controller/api/json_values.hpp"
 #include "controller/api/statement_documents.hpp"
 #include "controller/state/feeder_set.hpp"
+#include "scheme/protocol/balance_step.hpp"
 
 namespace ras::api {
 namespace {
@@ -59,7 +60,10 @@ void write_row(const History& history, const SequenceRow& row, CsvWriter& csv) {
   // A spreadsheet would read a bare "3-1" as a date.
   csv.add_text("event " + to_string(record.id));
   if (row.target == nullptr) {
-    csv.add_text(record.id.is_test ? "test_started" : "detected").add_text("");
+    csv.add_text(record.id.is_test         ? "test_started"
+                 : is_surplus_step(record) ? "recovered"
+                                           : "detected")
+        .add_text("");
     csv.add_text(get_contingency_name(history, record.id.contingency, record.detected_at));
     csv.add_text("").add_text("").add_text("");
     add_version(find_used_version(*row.event), csv);
@@ -173,6 +177,7 @@ Json convert_episode(const EpisodeSummary& episode) {
     const EventRecord& event = episode.events[index];
     add_event(event, episode.whole_entries[index], episode.prefix_entries[index].table.version,
               event.stored_standing_contingencies);
+    document["own_event_times_us"].push_back(to_microseconds(event.detected_at));
   }
   document["carried_event_count"] = episode.carried_events.size();
   document["carried_mw"] = round_mw(episode.carried_mw);

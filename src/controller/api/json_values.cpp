@@ -1,6 +1,13 @@
 #include "controller/api/json_values.hpp"
 
+#include "scheme/protocol/balance_step.hpp"
+
 namespace ras::api {
+namespace {
+
+constexpr std::array step_kind_names = {"opening", "partial_loss", "recovery"};
+
+}  // namespace
 
 Json convert_attribution(const Attribution& attribution) {
   return {{"user", attribution.user},
@@ -9,9 +16,15 @@ Json convert_attribution(const Attribution& attribution) {
 }
 
 Json convert_event_record(const EventRecord& record) {
+  const auto convert_to_mw = [](std::optional<std::int32_t> power_kw) {
+    return power_kw ? Json(*power_kw / 1000.0) : Json();
+  };
   return {{"event_id", to_string(record.id)},
           {"contingency", record.id.contingency},
           {"is_test", record.id.is_test},
+          {"kind", step_kind_names.at(static_cast<std::size_t>(get_step_kind(record)))},
+          {"power_mw", convert_to_mw(record.power_kw)},
+          {"remaining_mw", convert_to_mw(record.remaining_kw)},
           {"detected_at_us", to_microseconds(record.detected_at)},
           {"pinned_version", record.table.version},
           {"hold_ms", to_milliseconds(record.hold)}};

@@ -62,25 +62,6 @@ void mark_radial_losses(const ControllerContext& context, const EventLog& log,
   }
 }
 
-/// An event sheds for a supply's whole output. What it still delivers while it runs down holds the
-/// frequency up, and is a deficit that is yet to come.
-void add_run_down_imbalances(const ControllerContext& context, const EventLog& log,
-                             GridSnapshot& snapshot) {
-  constexpr Duration max_run_down_time = 30s;
-  for (const EventRecord& event : log.find_events_since(snapshot.time - max_run_down_time)) {
-    const Contingency& contingency = context.model.contingencies[event.id.contingency];
-    if (contingency.kind == ContingencyKind::line ||
-        event.detected_at >= snapshot.time - timing::settling_time) {
-      continue;
-    }
-    const double output_mw = snapshot.generators[contingency.element].mw;
-    if (context.estimator.elements.is_supply_falling(event, output_mw, snapshot.time)) {
-      snapshot.has_recent_loss = true;
-      snapshot.recent_imbalances.push_back({snapshot.time, -output_mw});
-    }
-  }
-}
-
 void add_order_imbalances(const ControllerContext& context, GridSnapshot& snapshot) {
   for (const TripOrder& order : context.state.get_orders().trips) {
     if (snapshot.time > order.expires_at + timing::table_life) {
@@ -123,7 +104,6 @@ void add_shed_state(const ControllerContext& context, const EventRegistry& regis
                     GridSnapshot& snapshot) {
   add_event_imbalances(context, registry.get_log(), snapshot);
   mark_radial_losses(context, registry.get_log(), snapshot);
-  add_run_down_imbalances(context, registry.get_log(), snapshot);
   add_order_imbalances(context, snapshot);
   const std::vector<ShedDemand> demands = list_shed_demands(context, snapshot.time);
   reserve_shortfalls(context, demands, snapshot);

@@ -4,6 +4,7 @@
 #include "arming/estimation/reclose_estimator.hpp"
 #include "controller/state/prefix_entry.hpp"
 #include "grid/radial_lines.hpp"
+#include "scheme/protocol/balance_step.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
@@ -15,7 +16,13 @@ std::vector<UnsettledLoss> list_unsettled_losses(const ControllerContext& contex
     if (event.detected_at >= snapshot_time) {
       break;
     }
+    if (is_surplus_step(event)) {
+      continue;
+    }
     UnsettledLoss& loss = losses.emplace_back(UnsettledLoss{event.id.contingency});
+    if (event.remaining_kw) {
+      loss.remaining_mw = static_cast<float>(*event.remaining_kw) / 1000;
+    }
     if (const EventPrefix prefix = log.find_prefix(event);
         prefix.table.version != default_version) {
       loss.targets = compute_event_targets(log, prefix, context.get_history(),
@@ -38,7 +45,14 @@ void apply_loss(const GridModel& model, const UnsettledLoss& loss, GridSnapshot&
                  radial_lines.get_direction(loss.contingency);
     snapshot.has_recent_loss |= deficit_mw > 0;
   } else {
-    deficit_mw = open_point(snapshot.generators[contingency.element]);
+    PointState& unit = snapshot.generators[contingency.element];
+    const float output_mw = unit.mw;
+    if (loss.remaining_mw) {
+      unit.mw = std::min(output_mw, *loss.remaining_mw);
+    } else {
+      open_point(unit);
+    }
+    deficit_mw = output_mw - unit.mw;
     snapshot.has_recent_loss = true;
   }
   for (const FeederId feeder : loss.targets) {

@@ -12,6 +12,8 @@ struct UnsettledLoss {
   ContingencyId contingency = 0;
   /// Empty on the local default, whose choice no controller knows.
   std::vector<FeederId> targets;
+  /// Of a step in a run-down: what the supply still delivers.
+  std::optional<float> remaining_mw;
 
   bool operator==(const UnsettledLoss&) const = default;
 };
@@ -20,7 +22,7 @@ struct UnsettledLoss {
 std::vector<UnsettledLoss> list_unsettled_losses(const ControllerContext& context,
                                                  const EventLog& log, TimePoint snapshot_time);
 
-/// Opens the element and the targets, and shares the difference among the generators.
+/// Opens or lowers the element, opens the targets, and shares the difference among the generators.
 void apply_loss(const GridModel& model, const UnsettledLoss& loss, GridSnapshot& snapshot);
 
 }  // namespace ras

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "controller/state/retention.hpp"
+#include "scheme/protocol/balance_step.hpp"
 #include "scheme/protocol/event_time.hpp"
 
 namespace ras::iec104 {
@@ -38,7 +39,8 @@ std::vector<EventRecord> EventPoints::list_candidates(const ControllerView& view
     }
   }
   std::erase_if(events, [&](const EventRecord& event) {
-    return event.id.is_test || event.id.contingency >= contingencies_.size();
+    return event.id.is_test || is_surplus_step(event) ||
+           event.id.contingency >= contingencies_.size();
   });
   std::ranges::stable_sort(events, {}, &EventRecord::detected_at);
   return events;
@@ -74,7 +76,7 @@ void EventPoints::append_points(const ControllerView& view, const TablePointer& 
   }
   std::set<ContingencyId> open_contingencies;
   for (const auto& [id, event] : view.tracked_events) {
-    if (!id.is_test && is_open_against(table, event->record)) {
+    if (!id.is_test && !is_surplus_step(event->record) && is_open_against(table, event->record)) {
       open_contingencies.insert(id.contingency);
     }
   }

@@ -9,6 +9,7 @@
 #include "controller/state/released_episode.hpp"
 #include "controller/state/replicated_state.hpp"
 #include "controller/state/statements.hpp"
+#include "scheme/protocol/balance_step.hpp"
 
 namespace ras {
 namespace {
@@ -134,7 +135,8 @@ bool ReplicatedState::has_trip(const TripRecord& trip) const {
 
 void ReplicatedState::apply(const RecordTrips& command, StateChanges& changes) {
   bool has_new_disturbance = std::ranges::any_of(command.events, [&](const EventRecord& record) {
-    return !record.id.is_test && !record.is_disarmed && !history_.find_loss(record);
+    return !record.id.is_test && !record.is_disarmed && !is_surplus_step(record) &&
+           !history_.find_loss(record);
   });
   std::map<EventId, EventId> stored_ids;
   for (const EventRecord& record : command.events) {

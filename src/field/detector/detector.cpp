@@ -5,12 +5,14 @@
 #include "scheme/protocol/loss_history.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/entry.hpp"
+#include "scheme/table/radial_chain.hpp"
 
 namespace ras {
 namespace {
 
 /// A replayed request is not answered.
 constexpr Duration request_life = 60s;
+constexpr Duration frequency_request_interval = 100ms;
 constexpr std::size_t max_unreported_count = 256;
 
 /// A mapping file can be shared with a site that watches other elements.
@@ -42,6 +44,17 @@ void send_loss_history(const EventLog& log, const LossCount& counted, bool has_t
     // Whole, since its signature covers every member.
     std::get<LossHistory>(messages.back().message).events.push_back(event);
   }
+}
+
+std::vector<ContingencyId> list_supplies_behind(const std::vector<ContingencyRule>& rules,
+                                                ContingencyId line) {
+  std::vector<ContingencyId> supplies;
+  for (ContingencyId id = 0; id < rules.size(); ++id) {
+    if (is_behind(rules, id, line)) {
+      supplies.push_back(id);
+    }
+  }
+  return supplies;
 }
 
 }  // namespace
@@ -102,8 +115,9 @@ void Detector::report_event(const Detection& detection, TimePoint now) {
   journal_.review_queue(now);
 
   const CachedTable* const table = tables_.find(event.table);
-  if (table != nullptr && get_contingency_state(table->content->common, event.id.contingency) ==
-                              ContingencyState::test) {
+  if (table != nullptr && !event.remaining_kw &&
+      get_contingency_state(table->content->common, event.id.contingency) ==
+          ContingencyState::test) {
     start_test({{event.id.contingency, test_mode_count_offset + event.id.sequence, true},
                 event.detected_at},
                now);
@@ -124,7 +138,11 @@ void Detector::start_test(const TestOrder& order, TimePoint now) {
 
 void Detector::process_notice(const EventNotice& notice, TimePoint now) {
   if (!notice.event.id.is_test) {
-    losses_.get_numbering().add_event(notice.event.id, notice.event.detected_at, now);
+    losses_.get_numbering().add_event(notice.event.id, notice.event.detected_at, now,
+                                      get_step_kind(notice.event));
+    if (const EventRecord* const preferred = events_.find_loss(notice.event)) {
+      losses_.add_preferred_report(*preferred, {clock_.get_monotonic(now), now});
+    }
     broadcaster_.review_targets(now);
   }
   if (now <= notice.event.detected_at + timing::event_life) {
@@ -205,6 +223,7 @@ void Detector::process_table(const TableImage& /*image*/, const SharedFragments&
   table_server_.add_table(fragments);
   broadcaster_.review_targets(now);
   if (const CachedTable* const newest = tables_.find_newest()) {
+    losses_.set_steps_enabled(get_format_level() >= FormatLevel::level_1);
     EventNumbering& numbering = losses_.get_numbering();
     for (const auto& [contingency, sequence] : newest->header.covered_counts) {
       numbering.add_covered_sequence(contingency, sequence);
@@ -216,6 +235,9 @@ void Detector::process_table(const TableImage& /*image*/, const SharedFragments&
     for (ContingencyId id = 0; id < rules.size(); ++id) {
       if (rules[id].power_kw > 0) {
         known_supplies_.insert(id);
+      }
+      if (losses_.find_status(id) != nullptr) {
+        losses_.set_supplies_behind(id, list_supplies_behind(rules, id));
       }
       losses_.set_table_power(
           id, rules[id].power_kw > 0 ? std::optional(rules[id].power_kw / 1000.0) : std::nullopt);
@@ -239,7 +261,11 @@ void Detector::send_reports(TimePoint now) {
   if (clock_.is_checked()) {
     for (auto& [detection, monotonic] : unreported_) {
       detection.detected_at = get_time(monotonic);
-      report_event(detection, now);
+      // An expired return would change no shed, and its partner can have found no surplus.
+      if (detection.remaining_kw <= detection.power_kw ||
+          now - detection.detected_at <= timing::event_life) {
+        report_event(detection, now);
+      }
     }
     unreported_.clear();
   }
@@ -247,6 +273,10 @@ void Detector::send_reports(TimePoint now) {
   send_telemetry(losses_.take_samples(instant), false, clock_.get_monotonic(now));
   set_alarm(FieldAlarm::signal_disagreement, losses_.has_disagreement(instant.monotonic));
   send_power_readings(instant);
+  if (losses_.needs_frequency() && instant.monotonic >= frequency_due_at_) {
+    frequency_due_at_ = instant.monotonic + frequency_request_interval;
+    send_heartbeat(now);
+  }
 }
 
 void Detector::send_power_readings(Instant now) {
@@ -263,6 +293,7 @@ TimePoint Detector::get_role_deadline() const {
 
 void Detector::complete_heartbeat(Heartbeat& heartbeat) {
   heartbeat.elements = losses_.take_statuses();
+  heartbeat.needs_frequency = losses_.needs_frequency();
   // send_reports holds every loss until the clock is checked.
   if (!clock_.is_checked()) {
     for (ElementStatus& status : heartbeat.elements) {

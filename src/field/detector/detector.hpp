@@ -65,6 +65,8 @@ class Detector final : public FieldNode {
   /// Each with its monotonic time. They wait until the time is checked: a report with a wrong date
   /// counts as a second loss beside the partner's, and a replay at that date would trip.
   std::vector<std::pair<Detection, Duration>> unreported_;
+  /// Monotonic.
+  Duration frequency_due_at_{};
   EventStamper stamper_{self_.index};
   ManualSheds manual_sheds_;
   EventBroadcaster broadcaster_;

@@ -11,8 +11,8 @@ namespace {
 /// Leaves room for the offset of a test event, and keeps a faulty report from causing a wrap.
 constexpr std::uint32_t max_sequence = 3'000'000'000;
 
-/// The seconds since 2020. Losses of one element are over a second apart, so no counted sequence
-/// overtakes this one.
+/// The seconds since 2020. An element has under one event a second on average, so no counted
+/// sequence overtakes this one.
 std::uint32_t derive_sequence(TimePoint time) {
   constexpr std::chrono::sys_days origin = std::chrono::year(2020) / 1 / 1;
   return static_cast<std::uint32_t>(
@@ -21,15 +21,16 @@ std::uint32_t derive_sequence(TimePoint time) {
 
 }  // namespace
 
-void EventNumbering::add_event(const EventId& event, TimePoint detected_at, TimePoint now) {
+void EventNumbering::add_event(const EventId& event, TimePoint detected_at, TimePoint now,
+                               StepKind kind) {
   // Another site may watch a contingency that was added after this detector started.
   histories_.resize(std::max(histories_.size(), std::size_t{event.contingency} + 1));
   add_covered_sequence(event.contingency, event.sequence);
-  History& history = histories_.at(event.contingency);
+  LatestEvent& latest =
+      histories_.at(event.contingency).latest_events.at(static_cast<std::size_t>(kind));
   // A report from the future must not hide the real ones that follow it.
-  if (std::chrono::abs(now - detected_at) < std::chrono::abs(now - history.last_detected_at)) {
-    history.last_sequence = event.sequence;
-    history.last_detected_at = detected_at;
+  if (std::chrono::abs(now - detected_at) < std::chrono::abs(now - latest.detected_at)) {
+    latest = {event.sequence, detected_at};
   }
 }
 
@@ -42,12 +43,14 @@ void EventNumbering::add_covered_sequence(ContingencyId contingency, std::uint32
 
 std::optional<std::uint32_t> EventNumbering::choose_sequence(ContingencyId contingency,
                                                              TimePoint earliest_at,
-                                                             TimePoint detected_at) const {
+                                                             TimePoint detected_at,
+                                                             StepKind kind) const {
   const History& history = histories_.at(contingency);
-  if (std::chrono::abs(detected_at - history.last_detected_at) <= timing::loss_window) {
-    return history.last_sequence;
+  const LatestEvent& latest = history.get_latest(kind);
+  if (std::chrono::abs(detected_at - latest.detected_at) <= timing::loss_window) {
+    return latest.sequence;
   }
-  if (history.last_detected_at >= earliest_at && history.last_detected_at < detected_at) {
+  if (latest.detected_at >= earliest_at && latest.detected_at < detected_at) {
     return std::nullopt;
   }
   // A count repeats the number of a loss that this detector has missed. So once a contingency's
@@ -56,24 +59,30 @@ std::optional<std::uint32_t> EventNumbering::choose_sequence(ContingencyId conti
   return std::max(history.highest_sequence + 1, is_counted ? 0 : derive_sequence(detected_at));
 }
 
-bool EventNumbering::has_event_since(ContingencyId contingency, TimePoint time) const {
-  return histories_.at(contingency).last_detected_at >= time;
+bool EventNumbering::has_opening_since(ContingencyId contingency, TimePoint time) const {
+  return contingency < histories_.size() &&
+         histories_[contingency].get_latest(StepKind::opening).detected_at >= time;
 }
 
 std::optional<Duration> EventNumbering::find_other_event_age(ContingencyId contingency,
                                                              TimePoint now) const {
   TimePoint latest{};
   for (std::size_t id = 0; id < histories_.size(); ++id) {
-    latest = id == contingency ? latest : std::max(latest, histories_[id].last_detected_at);
+    latest = id == contingency ? latest : std::max(latest, histories_[id].get_last_time());
   }
   return latest != TimePoint{} && latest < now ? std::optional(now - latest) : std::nullopt;
 }
 
-bool EventNumbering::has_other_event_near(ContingencyId contingency, TimePoint time) const {
-  return std::ranges::any_of(histories_, [&](const History& history) {
-    return &history != &histories_.at(contingency) &&
-           std::chrono::abs(time - history.last_detected_at) <= timing::loss_window;
-  });
+std::optional<TimePoint> EventNumbering::find_other_event_near(ContingencyId contingency,
+                                                               TimePoint time) const {
+  std::optional<TimePoint> latest;
+  for (const History& history : histories_) {
+    if (&history != &histories_.at(contingency) &&
+        std::chrono::abs(time - history.get_last_time()) <= timing::loss_window) {
+      latest = std::max(latest, std::optional(history.get_last_time()));
+    }
+  }
+  return latest;
 }
 
 }  // namespace ras

@@ -1,9 +1,9 @@
 #pragma once
 
+#include <array>
 #include <vector>
 
-#include "base/ids.hpp"
-#include "base/time.hpp"
+#include "scheme/protocol/balance_step.hpp"
 
 namespace ras {
 
@@ -14,7 +14,8 @@ class EventNumbering {
   explicit EventNumbering(std::size_t contingency_count) : histories_(contingency_count) {}
 
   /// A real event that this or another detector has reported.
-  void add_event(const EventId& event, TimePoint detected_at, TimePoint now);
+  void add_event(const EventId& event, TimePoint detected_at, TimePoint now,
+                 StepKind kind = StepKind::opening);
   /// The highest sequence of a contingency that a table covers.
   void add_covered_sequence(ContingencyId contingency, std::uint32_t sequence);
   bool is_sequence_new(const EventId& event) const {
@@ -27,19 +28,32 @@ class EventNumbering {
   /// For a loss that occurred between earliest_at and detected_at. Absent if it has been reported,
   /// too long ago for receivers to merge another report.
   std::optional<std::uint32_t> choose_sequence(ContingencyId contingency, TimePoint earliest_at,
-                                               TimePoint detected_at) const;
-  /// Whether an event of another contingency was detected within the loss window of the time.
-  bool has_other_event_near(ContingencyId contingency, TimePoint time) const;
+                                               TimePoint detected_at,
+                                               StepKind kind = StepKind::opening) const;
+  /// The latest event of another contingency that was detected within the loss window of the time.
+  std::optional<TimePoint> find_other_event_near(ContingencyId contingency, TimePoint time) const;
   /// The time since the latest event of another contingency, if that is positive.
   std::optional<Duration> find_other_event_age(ContingencyId contingency, TimePoint now) const;
-  bool has_event_since(ContingencyId contingency, TimePoint time) const;
+  bool has_opening_since(ContingencyId contingency, TimePoint time) const;
 
  private:
+  struct LatestEvent {
+    /// 0 if none has been heard.
+    std::uint32_t sequence = 0;
+    TimePoint detected_at{};
+  };
+
   struct History {
     std::uint32_t highest_sequence = 0;
-    /// Of the latest event that has been heard; 0 if there is none.
-    std::uint32_t last_sequence = 0;
-    TimePoint last_detected_at{};
+    /// By StepKind, since only reports of one kind are merged.
+    std::array<LatestEvent, 3> latest_events{};
+
+    const LatestEvent& get_latest(StepKind kind) const {
+      return latest_events.at(static_cast<std::size_t>(kind));
+    }
+    TimePoint get_last_time() const {
+      return std::ranges::max(latest_events, {}, &LatestEvent::detected_at).detected_at;
+    }
   };
 
   std::vector<History> histories_;

@@ -37,7 +37,9 @@ EventRecord EventStamper::stamp(const Detection& detection, const TableStore& ta
   EventRecord event{.id = detection.id,
                     .detected_at = detection.detected_at,
                     .hold = sent_at - detection.detected_at + timing::arrival_bound,
-                    .power_kw = detection.power_kw};
+                    .power_kw = detection.power_kw,
+                    .remaining_kw = detection.remaining_kw,
+                    .witness_kw = detection.witness_kw};
   event.origin = {static_cast<std::uint16_t>(detector_index_)};
   if (detection.is_power_disputed) {
     event.hold += disputed_report_delay;
@@ -77,9 +79,10 @@ EventRecord EventStamper::stamp(const Detection& detection, const TableStore& ta
     event.power_kw = detection.max_power_kw;
   }
   // The table has predicted the supplies after its reclose, and the relays' values lag behind them.
-  if (table->header.recloses_feeders &&
+  if (table->header.recloses_feeders && !event.remaining_kw &&
       event.detected_at < table->header.activation_time + timing::breaker_time + max_analogue_lag) {
     event.power_kw.reset();
+    event.witness_kw.reset();
   }
   event.is_disarmed = get_contingency_state(table->content->common, event.id.contingency) !=
                       ContingencyState::armed;

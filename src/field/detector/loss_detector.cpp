@@ -1,6 +1,7 @@
 #include "field/detector/loss_detector.hpp"
 
 #include <cmath>
+#include <utility>
 
 #include "scheme/protocol/timing.hpp"
 
@@ -13,6 +14,8 @@ constexpr Duration sample_interval = 900ms;
 /// Reports whose dates differ by over timing::loss_window would be two events.
 constexpr Duration old_loss_delay = 200ms;
 constexpr Duration disagreement_alarm_duration = 5s;
+/// Within the loss window, in which the local default counts a radial line and its supply once.
+constexpr Duration max_deferral = 900ms;
 constexpr Duration power_update_interval = 50ms;
 
 std::optional<ElementPower> to_element_power(const VotedLoss& loss) {
@@ -28,14 +31,6 @@ void replace_power(std::optional<ElementPower> power, VotedLoss& loss) {
   loss.max_power_mw.reset();
 }
 
-std::optional<std::int32_t> to_kilowatts(std::optional<double> power_mw) {
-  constexpr double max_power_mw = 1e6;
-  if (!power_mw) {
-    return std::nullopt;
-  }
-  return std::lround(1000 * std::clamp(*power_mw, -max_power_mw, max_power_mw));
-}
-
 }  // namespace
 
 LossDetector::LossDetector(std::span<const MonitoredElement> elements,
@@ -43,11 +38,11 @@ LossDetector::LossDetector(std::span<const MonitoredElement> elements,
     : numbering_(contingency_count), supervision_deadline_(started_at + supervision_interval) {
   for (const MonitoredElement& element : elements) {
     const RelayVoter voter(element, started_at);
-    elements_.emplace(
-        element.settings.contingency,
-        Element{voter, PowerComparison(element.settings.pickup_mw), voter.get_status(started_at)});
+    elements_.emplace(element.settings.contingency,
+                      Element{voter, PowerComparison(element.settings.pickup_mw),
+                              voter.get_status(started_at), element.settings.pickup_mw});
   }
-  detections_.reserve(elements_.size());
+  detections_.reserve(3 * elements_.size());
 }
 
 std::span<const Detection> LossDetector::handle_message(const RelayMessage& message,
@@ -68,6 +63,7 @@ std::span<const Detection> LossDetector::handle_message(const RelayMessage& mess
     if (element != elements_.end() && evaluated != reading.contingency) {
       evaluated = reading.contingency;
       evaluate_vote(element->second, received_at, message);
+      follow_supply(element->second, received_at);
       update_service_state(element->second, received_at.monotonic);
       update_own_power(element->second, received_at);
     }
@@ -81,6 +77,7 @@ std::span<const Detection> LossDetector::handle_timer(Instant now) {
     vote_deadline_ = Duration::max();
     for (auto& [contingency, element] : elements_) {
       evaluate_vote(element, now, {});
+      follow_supply(element, now);
       report_old_loss(element, now);
     }
   }
@@ -160,45 +157,103 @@ std::vector<PowerReading> LossDetector::take_power_readings() {
   return readings;
 }
 
-void LossDetector::evaluate_vote(Element& element, Instant now, const RelayMessage& message) {
-  const ContingencyId contingency = element.status.contingency;
+std::optional<VotedLoss> LossDetector::take_due_loss(Element& element, Instant now) {
   auto loss = element.voter.find_loss(now.monotonic, find_other_loss_time(element, now));
+  auto& deferred = element.deferred_loss;
+  if (loss && loss->is_inferred && !element.is_supply && !deferred) {
+    if (std::ranges::any_of(element.supplies_behind, [&](ContingencyId supply) {
+          return numbering_.has_opening_since(supply, now.time - 2 * timing::loss_window);
+        })) {
+      return std::nullopt;
+    }
+    // The flow can pass through 0 while the other event's shed takes effect.
+    if (const auto other_at =
+            numbering_.find_other_event_near(element.status.contingency, now.time)) {
+      deferred = {*loss, now.monotonic + (*other_at + max_deferral - now.time)};
+    }
+  }
+  if (!deferred) {
+    return loss;
+  }
+  const RelayView view = element.voter.get_view(now.monotonic);
+  if (view.has_power.value_or(true)) {
+    deferred.reset();
+    return loss && !loss->is_inferred ? loss : std::nullopt;
+  }
+  if (now.monotonic < deferred->report_at && view.is_closed.value_or(true)) {
+    vote_deadline_ = std::min(vote_deadline_, deferred->report_at);
+    return std::nullopt;
+  }
+  return std::exchange(deferred, std::nullopt)->loss;
+}
+
+void LossDetector::evaluate_vote(Element& element, Instant now, const RelayMessage& message) {
+  const auto loss = take_due_loss(element, now);
   if (!loss) {
     vote_deadline_ = std::min(vote_deadline_, element.voter.get_deadline(now.monotonic));
     return;
   }
   // It is the same event, and the vote must not outlast the window.
-  if (element.lost_at && now.monotonic - *element.lost_at <= timing::loss_window) {
-    element.voter.suspend_voting(now.monotonic);
-    return;
+  const bool is_reported =
+      (element.lost_at && now.monotonic - *element.lost_at <= timing::loss_window) ||
+      (element.steps && element.steps->awaits_vote());
+  if (!is_reported) {
+    report_loss(element, *loss, now, message);
   }
-  // A flow that vanishes with another element is a consequence, for which that entry has shed.
-  if (loss->is_inferred && !element.is_supply &&
-      numbering_.has_other_event_near(contingency, now.time)) {
-    return;
+  if (element.steps) {
+    element.steps->add_vote(now.monotonic);
   }
-  const PowerChoice choice =
-      element.comparison.choose_power(to_element_power(*loss), now.monotonic);
-  if (choice.is_replaced) {
-    replace_power(choice.power, *loss);
+  element.voter.suspend_voting(now.monotonic);
+}
+
+void LossDetector::report_loss(Element& element, VotedLoss loss, Instant now,
+                               const RelayMessage& message) {
+  const ContingencyId contingency = element.status.contingency;
+  const auto own_mw = loss.power_mw;
+  const PowerChoice choice = element.comparison.choose_power(to_element_power(loss), now.monotonic);
+  if (element.steps && element.steps->is_falling()) {
+    const double level_mw = element.steps->get_level_mw();
+    replace_power(ElementPower{level_mw, level_mw}, loss);
+  } else {
+    if (choice.is_replaced) {
+      replace_power(choice.power, loss);
+    }
+    // The supply has returned too briefly for its own step, but two losses would be shed twice.
+    if (element.steps && element.steps->get_level_mw() == 0 && loss.power_mw > 0 &&
+        !element.steps->is_return_absorbed()) {
+      report_step(element, {0, *loss.power_mw}, {now.monotonic - 1ms, now.time - loss.age - 1ms});
+    }
+    element.steps.reset();
+    if (element.is_supply && own_mw > 0 && loss.power_mw >= element.pickup_mw) {
+      element.steps.emplace(*loss.power_mw, element.pickup_mw, true);
+      element.step_scale = *loss.power_mw / *own_mw;
+    }
   }
   element.lost_at = now.monotonic;
-  element.voter.suspend_voting(now.monotonic);
   set_in_service(element, false, now.monotonic);
+  Duration age = std::min(message.change_age, loss.max_age);
+  Duration max_age = message.max_change_age;
+  // One relay and the meter have long shown the loss, so the relays that vote now were stuck.
+  if (element.comparison.is_metered_idle(now.monotonic) && loss.outage_age > age) {
+    age = loss.outage_age;
+    max_age = std::max(max_age, age + timing::loss_window);
+  }
   // Under-frequency stages may have shed for an old loss. With its true date it trips nothing,
   // and the make-up adds what is missing.
-  if (const Duration age = std::min(message.change_age, loss->max_age); age > timing::loss_window) {
-    element.old_loss = {now.monotonic + old_loss_delay, now.monotonic - message.max_change_age,
-                        now.monotonic - age, to_kilowatts(loss->power_mw)};
+  if (age > timing::loss_window) {
+    element.old_loss = {now.monotonic + old_loss_delay, now.monotonic - max_age,
+                        now.monotonic - age, to_kilowatts(loss.power_mw)};
     vote_deadline_ = std::min(vote_deadline_, element.old_loss->report_at);
   } else if (const auto sequence = numbering_.choose_sequence(
                  contingency, now.time - message.max_change_age, now.time)) {
     add_detection({{contingency, *sequence},
-                   now.time - loss->age,
-                   to_kilowatts(loss->power_mw),
-                   to_kilowatts(loss->max_power_mw),
-                   to_kilowatts(loss->pre_fault_mw),
-                   choice.is_disputed},
+                   now.time - loss.age,
+                   to_kilowatts(loss.power_mw),
+                   to_kilowatts(loss.max_power_mw),
+                   to_kilowatts(loss.pre_fault_mw),
+                   choice.is_disputed,
+                   std::nullopt,
+                   find_witness_kw(element, choice, now.monotonic)},
                   now.time);
   }
 }
@@ -215,21 +270,27 @@ void LossDetector::report_old_loss(Element& element, Instant now) {
   element.old_loss.reset();
   const ContingencyId contingency = element.status.contingency;
   const auto sequence = numbering_.choose_sequence(contingency, now.time, now.time);
-  if (sequence && !numbering_.has_event_since(contingency, now.to_time(loss.earliest_at))) {
+  if (sequence && !numbering_.has_opening_since(contingency, now.to_time(loss.earliest_at))) {
     add_detection({{contingency, *sequence}, now.to_time(loss.estimated_at), loss.power_kw},
                   now.time);
   }
 }
 
-void LossDetector::add_detection(const Detection& detection, TimePoint now) {
+void LossDetector::add_detection(const Detection& detection, TimePoint now, StepKind kind) {
   detections_.push_back(detection);
-  numbering_.add_event(detection.id, now, now);
+  numbering_.add_event(detection.id, now, now, kind);
 }
 
 void LossDetector::set_supply(ContingencyId contingency, bool is_supply) {
   if (const auto element = elements_.find(contingency); element != elements_.end()) {
     element->second.is_supply = is_supply;
     element->second.voter.set_supply(is_supply);
+  }
+}
+
+void LossDetector::set_supplies_behind(ContingencyId line, std::vector<ContingencyId> supplies) {
+  if (const auto element = elements_.find(line); element != elements_.end()) {
+    element->second.supplies_behind = std::move(supplies);
   }
 }
 

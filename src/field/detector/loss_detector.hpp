@@ -16,7 +16,8 @@ struct Instant {
   TimePoint to_time(Duration other_monotonic) const { return time + (other_monotonic - monotonic); }
 };
 
-/// Turns the relay messages of one site into one numbered Detection for each loss.
+/// Turns the relay messages of one site into one numbered Detection for each loss, and for each
+/// step of a supply's run-down or return.
 class LossDetector {
  public:
   LossDetector(std::span<const MonitoredElement> elements, std::size_t contingency_count,
@@ -33,6 +34,16 @@ class LossDetector {
   /// An element is a line until this is called. A supply's power can fall before its loss is seen,
   /// and no other event's entry sheds for that fall.
   void set_supply(ContingencyId contingency, bool is_supply);
+  /// The supplies whose only path is the line, so that their loss also takes its power.
+  void set_supplies_behind(ContingencyId line, std::vector<ContingencyId> supplies);
+  /// Until this is called, a run-down is one whole loss and a return is not reported, as nodes of
+  /// format level 0 expect.
+  void set_steps_enabled(bool is_enabled) { has_steps_ = is_enabled; }
+  /// The report that the scheme prefers for the latest event of its contingency.
+  void add_preferred_report(const EventRecord& report, Instant now);
+  /// See SupplySteps for these two.
+  bool needs_frequency() const;
+  void add_frequency(double deviation_pu, Duration measured_at);
   /// See PowerComparison for these four. source is the role of the reading's sender.
   void add_power_reading(Role source, const PowerReading& reading, Duration now);
   void set_table_power(ContingencyId contingency, std::optional<double> power_mw);
@@ -60,10 +71,17 @@ class LossDetector {
     std::optional<std::int32_t> power_kw;
   };
 
+  /// A line's power that has vanished just after another event, and may yet return.
+  struct DeferredLoss {
+    VotedLoss loss;
+    Duration report_at{};
+  };
+
   struct Element {
     RelayVoter voter;
     PowerComparison comparison;
     ElementStatus status;
+    double pickup_mw = 0;
     std::optional<Duration> lost_at;
     /// The voted position when it was last known.
     std::optional<bool> is_closed;
@@ -74,13 +92,25 @@ class LossDetector {
     Duration sample_due_at{};
     bool is_supply = false;
     std::optional<OldLoss> old_loss;
+    std::vector<ContingencyId> supplies_behind;
+    std::optional<DeferredLoss> deferred_loss;
+    std::optional<SupplySteps> steps;
+    /// From this detector's values to those of steps, which another source can have supplied.
+    double step_scale = 1;
   };
 
   void evaluate_vote(Element& element, Instant now, const RelayMessage& message);
+  /// The loss that is to be reported now: a vote, or a deferred one whose power has stayed away.
+  std::optional<VotedLoss> take_due_loss(Element& element, Instant now);
+  void report_loss(Element& element, VotedLoss loss, Instant now, const RelayMessage& message);
+  void follow_supply(Element& element, Instant now);
+  void report_step(Element& element, SupplyStep step, Instant now);
+  std::optional<std::int32_t> find_witness_kw(const Element& element, const PowerChoice& choice,
+                                              Duration now) const;
   std::optional<Duration> find_other_loss_time(const Element& element, Instant now) const;
   void update_own_power(Element& element, Instant now);
   void report_old_loss(Element& element, Instant now);
-  void add_detection(const Detection& detection, TimePoint now);
+  void add_detection(const Detection& detection, TimePoint now, StepKind kind = StepKind::opening);
   void supervise_element(Element& element, Duration now);
   static void update_service_state(Element& element, Duration now);
   static void set_in_service(Element& element, bool is_in_service, Duration now);
@@ -94,6 +124,7 @@ class LossDetector {
   Duration power_deadline_ = Duration::max();
   Duration disagreement_until_ = Duration::min();
   ContingencyId next_status_ = 0;
+  bool has_steps_ = false;
 };
 
 }  // namespace ras

@@ -25,6 +25,10 @@ std::optional<DropCause> PartnerLink::handle_readings(NodeId sender, const Power
     partner_sent_at_ = message.sent_at;
     partner_heard_at_ = now.monotonic;
   }
+  if (sender.role == Role::controller && message.frequency) {
+    losses_.add_frequency(message.frequency->deviation_pu,
+                          now.monotonic - (now.time - message.frequency->measured_at));
+  }
   for (const PowerReading& reading : message.readings) {
     losses_.add_power_reading(sender.role, reading, now.monotonic);
   }

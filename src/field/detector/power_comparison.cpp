@@ -15,6 +15,13 @@ constexpr Duration meter_settling_time = 1500ms;
 /// Near 0 MW, every scale gives the same value.
 constexpr double min_verified_pickups = 4;
 
+/// One change can be a fault of the side that changed, and the scans of three relays are one
+/// change.
+constexpr int min_live_change_count = 2;
+constexpr Duration min_change_interval = 600ms;
+/// A live value shows the same change by then, whichever its sign.
+constexpr Duration max_answer_delay = 1s;
+
 /// A reading that arrives this long after a change was sent after the partner had seen it.
 Duration get_partner_lag() {
   return timing::round_trip + 2 * change_send_interval;
@@ -34,7 +41,22 @@ bool PowerComparison::matches_meter(double power_mw, double meter_mw) const {
   return are_powers_agreeing(power_mw, meter_mw, pickup_mw_, max_meter_deviation);
 }
 
+void PowerComparison::Changes::add_change(Duration now) {
+  if (count == 0 || (count < min_live_change_count && now - counted_at >= min_change_interval)) {
+    ++count;
+    counted_at = now;
+  }
+}
+
+bool PowerComparison::Changes::are_unanswered(Duration now) const {
+  return count == min_live_change_count && now - counted_at >= max_answer_delay;
+}
+
 void PowerComparison::set_own_power(std::optional<ElementPower> power, Duration now) {
+  if (power && own_ && power->pre_fault_mw != own_->pre_fault_mw) {
+    own_changes_.add_change(now);
+    partner_changes_ = {};
+  }
   own_ = power;
   if (!power) {
     return;
@@ -42,6 +64,7 @@ void PowerComparison::set_own_power(std::optional<ElementPower> power, Duration 
   if (!moved_to_mw_ || !are_agreeing(*moved_to_mw_, power->pre_fault_mw)) {
     moved_to_mw_ = power->pre_fault_mw;
     moved_at_ = now;
+    is_meter_settled_ = false;
   }
   // Nothing contradicts a detector whose partner is silent or has no support.
   if (const Partner* const partner = find_partner(now);
@@ -59,6 +82,11 @@ void PowerComparison::verify_own_power() {
 }
 
 void PowerComparison::add_partner_reading(const PowerReading& reading, Duration now) {
+  if (partner_ && reading.standing != PowerStanding::unverified &&
+      reading.pre_fault_mw != partner_->power.pre_fault_mw) {
+    partner_changes_.add_change(now);
+    own_changes_ = {};
+  }
   partner_ = {{reading.power_mw, reading.pre_fault_mw}, reading.standing, now};
   if (!own_) {
     return;
@@ -66,10 +94,14 @@ void PowerComparison::add_partner_reading(const PowerReading& reading, Duration 
   // Just after a change, the two readings can be from either side of it.
   const bool is_settled = now - moved_at_ >= get_partner_lag();
   if (are_agreeing(own_->pre_fault_mw, reading.pre_fault_mw)) {
+    own_changes_ = partner_changes_ = {};
     if (is_settled || standing_ == PowerStanding::verified) {
       verify_own_power();
     }
-  } else if (is_settled && is_partner_preferred(own_->pre_fault_mw, *partner_).value_or(false)) {
+  } else if (find_frozen_side(now) == false) {
+    verify_own_power();
+  } else if (is_settled &&
+             is_partner_preferred(own_->pre_fault_mw, *partner_, now).value_or(false)) {
     standing_ = PowerStanding::refuted;
   }
 }
@@ -77,7 +109,8 @@ void PowerComparison::add_partner_reading(const PowerReading& reading, Duration 
 void PowerComparison::add_meter_reading(double power_mw, Duration now) {
   meter_mw_ = power_mw;
   meter_received_at_ = now;
-  if (!own_ || now - moved_at_ < timing::scale_to_telemetry(meter_settling_time)) {
+  is_meter_settled_ = own_ && now - moved_at_ >= timing::scale_to_telemetry(meter_settling_time);
+  if (!is_meter_settled_) {
     return;
   }
   const Partner* const partner = find_partner(now);
@@ -106,8 +139,18 @@ std::optional<double> PowerComparison::find_meter_mw(Duration now) const {
   return now - meter_received_at_ <= reading_life ? meter_mw_ : std::nullopt;
 }
 
-std::optional<bool> PowerComparison::is_partner_preferred(double own_mw,
-                                                          const Partner& partner) const {
+std::optional<bool> PowerComparison::find_frozen_side(Duration now) const {
+  const bool is_own_frozen = partner_changes_.are_unanswered(now);
+  return !find_meter_mw(now) && (is_own_frozen || own_changes_.are_unanswered(now))
+             ? std::optional(is_own_frozen)
+             : std::nullopt;
+}
+
+std::optional<bool> PowerComparison::is_partner_preferred(double own_mw, const Partner& partner,
+                                                          Duration now) const {
+  if (const auto is_own_frozen = find_frozen_side(now)) {
+    return is_own_frozen;
+  }
   const bool is_own_verified = standing_ == PowerStanding::verified;
   if (partner.standing != PowerStanding::verified) {
     return is_own_verified ? std::optional(false) : std::nullopt;
@@ -132,7 +175,7 @@ PowerChoice PowerComparison::choose_power(std::optional<ElementPower> own, Durat
   if (are_agreeing(own->pre_fault_mw, partner_mw)) {
     return {};
   }
-  if (const auto is_preferred = is_partner_preferred(own->pre_fault_mw, *partner)) {
+  if (const auto is_preferred = is_partner_preferred(own->pre_fault_mw, *partner, now)) {
     return *is_preferred ? partner_choice : PowerChoice{};
   }
   const auto meter_mw = find_meter_mw(now);
@@ -156,6 +199,25 @@ PowerChoice PowerComparison::choose_without_partner(std::optional<ElementPower> 
   const auto reference_mw = meter_mw ? meter_mw : table_mw_;
   return {.is_disputed =
               reference_mw ? !matches_meter(own->pre_fault_mw, *reference_mw) : !has_table_};
+}
+
+std::optional<double> PowerComparison::find_witness_mw(const PowerChoice& choice,
+                                                       Duration now) const {
+  const Partner* const partner = find_partner(now);
+  const auto meter_mw = find_meter_mw(now);
+  if (choice.is_replaced) {
+    return partner != nullptr ? meter_mw : std::nullopt;
+  }
+  if (partner == nullptr ||
+      (meter_mw && is_meter_settled_ && own_ && !matches_meter(own_->pre_fault_mw, *meter_mw))) {
+    return meter_mw;
+  }
+  return std::max(partner->power.power_mw, meter_mw.value_or(partner->power.power_mw));
+}
+
+bool PowerComparison::is_metered_idle(Duration now) const {
+  const auto meter_mw = find_meter_mw(now);
+  return meter_mw && is_meter_settled_ && std::abs(*meter_mw) < pickup_mw_;
 }
 
 Duration PowerComparison::get_send_interval(Duration now) const {

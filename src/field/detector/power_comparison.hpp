@@ -11,6 +11,9 @@
 // Both reports are then right, whichever arrives first. A real change reaches both detectors, and
 // is supported one network delay later.
 //
+// Both read the same relay messages. So a value that stays exactly the same while the other keeps
+// changing has frozen, and has no support, however near it is to the last common value.
+//
 // A detector that hears no partner reports its own value. If another source disputes that value,
 // or none has been heard since the start, the report yields to one that the partner may still send.
 
@@ -56,6 +59,11 @@ class PowerComparison {
 
   /// For a loss now, of which the detector's own relays give the power own.
   PowerChoice choose_power(std::optional<ElementPower> own, Duration now) const;
+  /// The power before that loss by a source other than the chosen one. A meter that contradicts
+  /// both detectors bounds it, since those share their relays.
+  std::optional<double> find_witness_mw(const PowerChoice& choice, Duration now) const;
+  /// Whether the meter has measured no power while the own value has stayed at a higher one.
+  bool is_metered_idle(Duration now) const;
   const std::optional<ElementPower>& get_own_power() const { return own_; }
   PowerStanding get_standing() const { return standing_; }
   /// Whether the values differ by no more than those of two working detectors.
@@ -73,13 +81,25 @@ class PowerComparison {
     Duration received_at{};
   };
 
+  /// The changes of one side's value since the other's last changed. Both read the same relays.
+  struct Changes {
+    int count = 0;
+    Duration counted_at{};
+
+    void add_change(Duration now);
+    bool are_unanswered(Duration now) const;
+  };
+
   bool matches_meter(double power_mw, double meter_mw) const;
   /// Null unless the partner's reading is current.
   const Partner* find_partner(Duration now) const;
   std::optional<double> find_meter_mw(Duration now) const;
+  /// Whether the own value has frozen (true) or the partner's has (false), if no meter can decide.
+  std::optional<bool> find_frozen_side(Duration now) const;
   /// Whether the partner's reading, which differs from own_mw, has better support. Absent if
   /// neither has any.
-  std::optional<bool> is_partner_preferred(double own_mw, const Partner& partner) const;
+  std::optional<bool> is_partner_preferred(double own_mw, const Partner& partner,
+                                           Duration now) const;
   PowerChoice choose_without_partner(std::optional<ElementPower> own, Duration now) const;
   void verify_own_power();
 
@@ -95,6 +115,10 @@ class PowerComparison {
   std::optional<Partner> partner_;
   std::optional<double> meter_mw_;
   Duration meter_received_at_{};
+  /// The meter's reading came after the own value had settled.
+  bool is_meter_settled_ = false;
+  Changes own_changes_;
+  Changes partner_changes_;
   bool has_table_ = false;
   std::optional<double> table_mw_;
 };

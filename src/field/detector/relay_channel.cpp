@@ -2,51 +2,14 @@
 
 #include <cmath>
 
-#include "scheme/protocol/timing.hpp"
+#include "field/detector/relay_limits.hpp"
 
 namespace ras {
 namespace {
 
 using Level = InputHistory::Level;
 using enum RelayInput;
-
-/// Longer than the fault current of a failed reclose.
-constexpr Duration min_power_time = 250ms;
-/// Where no input shows power, this long in service stands for it: longer than a breaker test.
-constexpr Duration min_service_time = 5s;
-/// An input that has not been heard yet is not written off for this long after the start.
-constexpr Duration first_reading_timeout = 10s;
-/// Unless the breaker is closed, a value below this share of the power before is a residual.
-constexpr double max_residual_share = 0.05;
-/// A flow that merely drifts through zero does not cross this many pickups between two scans.
-constexpr double significant_power_pickups = 5;
-/// The response time of a power measurement, during which a scan can catch any value.
-constexpr Duration power_decay_time = 100ms;
-/// A power element can be set as high as this many pickups, so that a ramp crosses its setting.
-constexpr double max_power_element_pickups = 20;
-/// The slowest analogue scan that docs/commissioning.md allows.
-constexpr Duration max_scan_interval = 500ms;
-/// No vote for vanished power starts an event later than this after the drop.
-constexpr Duration max_power_drop_age = 900ms;
-/// A fault depresses the power until it is cleared, which takes backup protection up to this long.
-/// With power_decay_time and one scan, a reported value is at most 1 s old.
-constexpr Duration max_fault_time = 650ms;
-/// From a closing to the first value of a relay that scans once a second.
-constexpr Duration max_first_scan_delay = 1s + power_decay_time;
-/// A loss signal is confirmed if the value falls below this share within max_run_down_time.
-constexpr double max_run_down_share = 0.8;
-constexpr Duration max_run_down_time = 10s;
-/// A signal that has reset can have been spurious.
-constexpr Duration max_run_down_time_after_pulse = 2s;
-/// Longer than two scans.
-constexpr Duration run_down_settling_time = 2500ms;
-/// For this long after a loss, brief power is an attempt to restart.
-constexpr Duration restart_window = 60s;
-/// More than noise, and less than the deviation at which two relays disagree.
-constexpr double min_step_share = 0.02;
-constexpr Duration contact_rest_time = 1s;
-/// A failed reclose, with the transit positions, has 6.
-constexpr std::uint32_t max_transition_count = 12;
+using namespace relay_limits;
 
 Level to_level(std::optional<double> value) {
   if (!value) {
@@ -63,7 +26,7 @@ Duration get_qualification_time(bool has_power_input) {
 
 PerRelayInput<InputHistory> make_histories(bool has_power_input) {
   const InputHistory history(get_qualification_time(has_power_input));
-  return {{history, history, history, history, history}};
+  return {{history, history, history, history, history, history}};
 }
 
 }  // namespace
@@ -82,16 +45,10 @@ RelayChannel::RelayChannel(const ElementSettings& settings, const RelayInputSet&
 
 void RelayChannel::add_reading(const RelayReading& reading, Duration received_at,
                                Duration time_to_live) {
-  // A supply that settles at a lower power, as after one pole's block, is in service.
-  if (run_down_mw_ && *run_down_mw_ >= significant_power_pickups * settings_.pickup_mw &&
-      received_at - run_down_step_.received_at > run_down_settling_time) {
-    run_down_mw_.reset();
-  }
   // A loss signal can be a pulse, which ends before the power does.
   const bool may_value_lag = lost_at_ && histories_[power_element].is_low(received_at) &&
-                             received_at - *lost_at_ <= run_down_settling_time;
+                             received_at - *lost_at_ <= max_value_lag;
   if (suspended_at_ && !is_switched_off(received_at) && !may_value_lag &&
-      (!run_down_mw_ || received_at - *suspended_at_ > restart_window) &&
       received_at - min_power_time >=
           std::max({*suspended_at_, histories_[position].get_change_time(),
                     histories_[loss_signal].get_change_time()})) {
@@ -131,6 +88,12 @@ void RelayChannel::add_reading(const RelayReading& reading, Duration received_at
       }
       operation_count_ = reading.value;
       break;
+    case voltage:
+      if (reading.value) {
+        dips_.add_voltage(*reading.value, power_.get_value_mw(received_at - power_decay_time),
+                          received_at);
+      }
+      break;
   }
   histories_[reading.input].add_reading(level, received_at, time_to_live);
   update_power_drop(received_at);
@@ -141,6 +104,10 @@ void RelayChannel::add_value(std::optional<double> power_mw, Duration received_a
   const double previous_mw = power_.get_latest_mw();
   if (power_mw && std::abs(*power_mw - previous_mw) > min_step_share * std::abs(previous_mw)) {
     changing_until_ = received_at + coincidence_window;
+  }
+  // The first message after a gap comes at any time between two scans.
+  if (power_mw && *power_mw != previous_mw && histories_[value].is_valid(received_at)) {
+    scans_.add_change(received_at);
   }
   const double latest_mw = power_mw.value_or(0);
   power_.add_value(latest_mw, received_at);
@@ -154,16 +121,10 @@ void RelayChannel::add_value(std::optional<double> power_mw, Duration received_a
     level = power_mw ? Level::low : Level::invalid;
   }
   power_reported_at_ = level == Level::high ? received_at : power_reported_at_;
-  if (run_down_mw_) {
-    // A tripped unit draws reverse power until its breaker opens.
-    const double output_mw = was_supplying_ ? std::max(latest_mw, 0.0) : magnitude_mw;
-    if (output_mw < (1 - min_step_share) * run_down_step_.power_mw) {
-      run_down_step_ = {output_mw, received_at};
-    }
-    run_down_mw_ = power_mw && output_mw < *run_down_mw_ + settings_.pickup_mw
-                       ? std::optional(std::min(output_mw, *run_down_mw_))
-                       : std::nullopt;
+  if (signalled_mw_ > 0 && histories_[loss_signal].is_low(received_at)) {
+    signalled_mw_ = std::max(signalled_mw_, compute_sustained_mw(received_at));
   }
+  trend_.add_value(latest_mw, received_at);
   InputHistory& history = histories_[value];
   const bool is_first = !history.has_reading();
   if (level == Level::high && !history.is_high(received_at)) {
@@ -175,6 +136,7 @@ void RelayChannel::add_value(std::optional<double> power_mw, Duration received_a
   if (!history.is_valid(received_at)) {
     first_value_at_ = received_at;
     power_ = PowerHistory(latest_mw);
+    trend_.restart_trend(latest_mw, received_at);
   }
   history.add_reading(level, received_at, time_to_live);
   if (is_first) {
@@ -203,7 +165,9 @@ void RelayChannel::add_loss_signal(Level level, Duration received_at, Duration t
   // A signal that follows the other relays' vote belongs to that loss.
   if (!was_set && !suspended_at_ && history.has_dropped(received_at)) {
     signalled_mw_ = find_power_before_mw(received_at).value_or(0);
-    run_down_deadline_ = received_at + max_run_down_time;
+    signalled_at_ = received_at;
+    run_down_deadline_ = Duration::max();
+    trend_.restart_trend(power_.get_latest_mw(), received_at);
   } else if (was_set && level != Level::low) {
     run_down_deadline_ = std::min(run_down_deadline_, received_at + max_run_down_time_after_pulse);
   }
@@ -216,10 +180,6 @@ Vote RelayChannel::get_vote(Duration now) const {
     return Vote::none;
   }
   if (is_switched_off(now) && (analogue.has_dropped(now) || binary.has_dropped(now))) {
-    return Vote::confirmed;
-  }
-  // A turbine's power element stays picked up for a second or more after its trip.
-  if (has_run_down(now)) {
     return Vote::confirmed;
   }
   // The analogue value lags, so only the power element can deny a loss.
@@ -256,22 +216,8 @@ Vote RelayChannel::get_power_loss_vote(Duration now) const {
   return is_sole_relay_ ? Vote::confirmed : Vote::unconfirmed;
 }
 
-bool RelayChannel::is_running_down(Duration now) const {
-  return is_supply_ && signalled_mw_ != 0 && now <= run_down_deadline_;
-}
-
-bool RelayChannel::has_run_down(Duration now) const {
-  return is_running_down(now) && histories_[value].is_valid(now) &&
-         std::abs(power_.get_latest_mw()) < max_run_down_share * std::abs(signalled_mw_);
-}
-
 void RelayChannel::suspend_voting(Duration now) {
   suspended_at_ = lost_at_ = now;
-  if (has_run_down(now)) {
-    run_down_mw_ = std::abs(power_.get_latest_mw());
-    run_down_step_ = {*run_down_mw_, now};
-    was_supplying_ = signalled_mw_ > 0;
-  }
   signalled_mw_ = 0;
   power_drop_.reset();
 }
@@ -300,6 +246,11 @@ Duration RelayChannel::get_unseen_opening_age(Duration now) const {
   return {};
 }
 
+Duration RelayChannel::get_outage_age(Duration now) const {
+  const InputHistory& power = get_power_history(now);
+  return is_switched_off(now) && power.is_low(now) ? now - power.get_change_time() : Duration{};
+}
+
 const InputHistory& RelayChannel::get_power_history(Duration now) const {
   return histories_[histories_[power_element].is_valid(now) ? power_element : value];
 }
@@ -310,11 +261,21 @@ bool RelayChannel::has_power_vanished(Duration now) const {
                                     significant_power_pickups * settings_.pickup_mw);
 }
 
+Duration RelayChannel::get_power_loss_delay(Duration now) const {
+  constexpr Duration max_scan_jitter = 50ms;
+  const Duration delay = settings_.power_loss_delay.value_or(Duration{});
+  // A scan that repeats the value sends nothing, so only the time shows that it has taken place.
+  return histories_[power_element].is_valid(now)
+             ? delay
+             : std::max(delay,
+                        std::min(get_max_scan_interval(), max_scan_interval) + max_scan_jitter);
+}
+
 void RelayChannel::update_power_drop(Duration now) {
   if (find_power_drop(now) == nullptr) {
     power_drop_.reset();
     // A late vote for the value that follows a reported loss would be a second event.
-    if (has_power_vanished(now) && (!lost_at_ || now - *lost_at_ > run_down_settling_time)) {
+    if (has_power_vanished(now) && (!lost_at_ || now - *lost_at_ > max_value_lag)) {
       power_drop_ = {get_power_history(now).get_change_time(), find_power_before_mw(now)};
     }
   }
@@ -326,8 +287,7 @@ void RelayChannel::update_power_drop(Duration now) {
       histories_[value].is_valid(now) && std::abs(power_.get_latest_mw()) > before_mw / 2) {
     return;
   }
-  const Duration delay = settings_.power_loss_delay.value_or(Duration{});
-  power_drop_->vote_at = std::max(now, power_drop_->dropped_at + delay);
+  power_drop_->vote_at = std::max(now, power_drop_->dropped_at + get_power_loss_delay(now));
 }
 
 const RelayChannel::PowerDrop* RelayChannel::find_power_drop(Duration now) const {
@@ -349,88 +309,7 @@ std::optional<Duration> RelayChannel::find_power_loss_time(Duration now) const {
   if (!has_power_vanished(now)) {
     return std::nullopt;
   }
-  return get_power_history(now).get_change_time() + settings_.power_loss_delay.value_or(Duration{});
-}
-
-Duration RelayChannel::get_settled_time(Duration now) const {
-  // The loss began when the first binary input dropped, or else up to a scan before the value did.
-  Duration began_at = histories_[value].is_high(now) ? now : Duration::max();
-  for (const RelayInput input : {position, power_element, loss_signal}) {
-    const InputHistory& history = histories_[input];
-    // Just after a start, the high level before the drop can be unqualified or unseen.
-    if (history.is_low(now) && now - history.get_change_time() <= coincidence_window) {
-      began_at = std::min(began_at, history.get_change_time());
-    }
-  }
-  return began_at != Duration::max() ? began_at - power_decay_time
-                                     : histories_[value].get_change_time() - coincidence_window;
-}
-
-std::optional<double> RelayChannel::find_power_before_mw(Duration now) const {
-  const auto carried_mw = find_carried_mw(now);
-  return is_running_down(now) && std::abs(signalled_mw_) > std::abs(carried_mw.value_or(0))
-             ? signalled_mw_
-             : carried_mw;
-}
-
-std::optional<double> RelayChannel::find_pre_fault_mw(Duration now,
-                                                      std::optional<Duration> other_loss_at) const {
-  const auto before_mw = find_power_before_mw(now);
-  if (!before_mw || (is_supply_ && *before_mw > 0)) {
-    return before_mw;
-  }
-  const Duration settled_at = get_settled_time(now);
-  const auto get_flow_mw = [&](Duration time) {
-    return power_.get_value_mw(std::max(time, settled_at - max_fault_time));
-  };
-  double earlier_mw = get_flow_mw(Duration::min());
-  // A relay that scans every 250 ms shows the other loss's shed by then. If that loss is more
-  // recent, one fault has probably caused both.
-  const Duration shed_lag = timing::shed_delay + 250ms;
-  if (other_loss_at && *other_loss_at + shed_lag <= settled_at) {
-    // The change can include the recovery from a fault, which earlier_mw precedes.
-    const double later_mw = get_flow_mw(*other_loss_at + shed_lag);
-    earlier_mw = std::clamp(earlier_mw + later_mw - get_flow_mw(*other_loss_at),
-                            std::min(earlier_mw, later_mw), std::max(earlier_mw, later_mw));
-  }
-  return std::abs(earlier_mw) > std::abs(*before_mw) ? earlier_mw : *before_mw;
-}
-
-std::optional<double> RelayChannel::find_unqualified_power_mw(Duration now) const {
-  if (!histories_[value].is_valid(now)) {
-    return std::nullopt;
-  }
-  const double power_mw =
-      std::ranges::max({power_.get_latest_mw(), power_.get_value_mw(get_settled_time(now)),
-                        histories_[value].was_briefly_high(now) ? carried_[1].power_mw : 0},
-                       {}, [](double value_mw) { return std::abs(value_mw); });
-  if (power_mw != 0) {
-    return power_mw;
-  }
-  // The grid was balanced without an element that has only just closed. Otherwise the meter is
-  // stuck.
-  const bool is_unscanned = open_until_ && now - *open_until_ <= max_first_scan_delay;
-  return is_unscanned ? std::optional(settings_.dropout_mw) : std::nullopt;
-}
-
-std::optional<double> RelayChannel::find_carried_mw(Duration now) const {
-  if (!histories_[value].was_high(now)) {
-    const PowerDrop* const drop = find_power_drop(now);
-    return drop != nullptr ? drop->before_mw : std::nullopt;
-  }
-  const Duration settled_at = get_settled_time(now);
-  const auto& [older, newer] = carried_;
-  const bool may_be_decaying =
-      newer.received_at > settled_at && std::abs(newer.power_mw) < std::abs(older.power_mw);
-  const double carried_mw = may_be_decaying ? older.power_mw : newer.power_mw;
-  // The grid lacks all that a supply has lost since before a fault. A line's flow has only moved.
-  const double earlier_mw = power_.get_value_mw(settled_at - max_fault_time);
-  return is_supply_ && earlier_mw >= settings_.pickup_mw ? std::max(carried_mw, earlier_mw)
-                                                         : carried_mw;
-}
-
-bool RelayChannel::had_value_before_decay(Duration now) const {
-  return first_value_at_ <= get_settled_time(now);
+  return get_power_history(now).get_change_time() + get_power_loss_delay(now);
 }
 
 bool RelayChannel::is_available(Duration now) const {
@@ -497,7 +376,8 @@ bool RelayChannel::is_inconsistent(Duration now) const {
   const bool is_significant =
       histories_[value].is_valid(now) &&
       std::abs(power_.get_latest_mw()) >= significant_power_pickups * settings_.pickup_mw;
-  return (has_power && (histories_[position].is_low(now) || histories_[loss_signal].is_low(now))) ||
+  const bool is_signal_denied = histories_[loss_signal].is_low(now) && !has_run_down(now);
+  return (has_power && (histories_[position].is_low(now) || is_signal_denied)) ||
          (is_significant && histories_[power_element].is_low(now));
 }
 

@@ -2,6 +2,10 @@
 
 #include "field/detector/input_history.hpp"
 #include "field/detector/power_history.hpp"
+#include "field/detector/power_trend.hpp"
+#include "field/detector/scan_meter.hpp"
+#include "field/detector/supply_steps.hpp"
+#include "field/detector/voltage_dips.hpp"
 #include "net/goose/relay_inputs.hpp"
 #include "scheme/protocol/element_status.hpp"
 
@@ -49,6 +53,8 @@ class RelayChannel {
   /// If it was switched off at its first reading, the vote has waited for the analogue value.
   /// Returns the time since that reading, and otherwise 0.
   Duration get_unseen_opening_age(Duration now) const;
+  /// How long the relay has shown the element both switched off and with no power; otherwise 0.
+  Duration get_outage_age(Duration now) const;
   /// When the power loss delay ends, if it is running.
   std::optional<Duration> find_power_loss_time(Duration now) const;
   /// Whether the inputs that a vote needs are valid, or are still awaited after the start.
@@ -56,17 +62,23 @@ class RelayChannel {
   /// Whether the inputs have been observed too briefly since the start to give a vote. A later
   /// closing does not make it true again, so that a restoration raises no alarm.
   bool is_starting(Duration now) const { return now < startup_ends_at_; }
+  Duration get_max_scan_interval() const { return scans_.get_max_scan_interval(); }
   /// All but RelayFault::disagreeing.
   RelayFaultMask get_faults(Duration now) const;
   RelayView get_view(Duration now) const;
   /// The analogue value from before a loss that is detected now.
   std::optional<double> find_power_before_mw(Duration now) const;
-  /// The same, or the larger flow from before a fault that may have depressed it. The change
-  /// that follows another element's loss at other_loss_at is not taken for a fault.
+  /// The same, or the larger flow from before a fault that may have depressed it. Without a
+  /// voltage, any recent fall is taken for a fault, except the change that follows another
+  /// element's loss at other_loss_at.
   std::optional<double> find_pre_fault_mw(Duration now,
                                           std::optional<Duration> other_loss_at) const;
   /// The same, if the value was below the pickup or above it only briefly.
   std::optional<double> find_unqualified_power_mw(Duration now) const;
+  /// Absent without a valid analogue value.
+  std::optional<SupplyOutput> find_output(Duration now) const;
+  /// After a series of steps has ended, a loss signal that is still set needs a new fall.
+  void rebase_run_down();
   /// False if even the first value, after the start or a gap, can be from the decay of that loss.
   bool had_value_before_decay(Duration now) const;
 
@@ -89,16 +101,22 @@ class RelayChannel {
   void add_loss_signal(InputHistory::Level level, Duration received_at, Duration time_to_live);
   /// find_power_before_mw, for a loss that has begun within the coincidence window.
   std::optional<double> find_carried_mw(Duration now) const;
+  /// Absent unless the voltage shows a fault just before a loss that is detected now.
+  std::optional<double> find_pre_dip_mw(Duration now) const;
   /// The latest receive time of a value that a loss which is detected now cannot have affected.
   Duration get_settled_time(Duration now) const;
-  /// Whether a supply's loss signal was set so recently that the power can still be decaying.
+  /// Whether a supply's loss signal is set, or was so recently that the power can still decay.
   bool is_running_down(Duration now) const;
+  /// Whether a fall of the value has confirmed that signal.
   bool has_run_down(Duration now) const;
+  double compute_sustained_mw(Duration now) const;
   bool had_power(Duration now) const;
   /// The power element if it is valid, and otherwise the value.
   const InputHistory& get_power_history(Duration now) const;
   /// Whether the power loss delay is set, and significant power ended in the coincidence window.
   bool has_power_vanished(Duration now) const;
+  /// The set delay, or with no power element at least two scans of the value.
+  Duration get_power_loss_delay(Duration now) const;
   void update_power_drop(Duration now);
   /// Null once the power has returned, the element is switched off, or the vote has ended.
   const PowerDrop* find_power_drop(Duration now) const;
@@ -115,22 +133,19 @@ class RelayChannel {
   Duration startup_ends_at_;
   PerRelayInput<InputHistory> histories_;
   PowerHistory power_;
+  PowerTrend trend_;
+  ScanMeter scans_;
+  VoltageDips dips_;
   std::optional<PowerDrop> power_drop_;
   Duration changing_until_{};
   /// The last two readings above the pickup that are some time apart, the older one first.
   std::array<PowerReading, 2> carried_{};
-  /// The power before the loss signal was last set. 0 once that loss has been reported.
+  /// The power before the loss signal was last set, or the highest since. 0 after a vote.
   double signalled_mw_ = 0;
+  Duration signalled_at_{};
   Duration run_down_deadline_{};
   /// When the breaker last left an open position in which it had rested.
   std::optional<Duration> open_until_;
-  /// After a loss that a falling value has confirmed: its lowest magnitude, until it rises or
-  /// settles.
-  std::optional<double> run_down_mw_;
-  /// Its latest fall by more than noise.
-  PowerReading run_down_step_;
-  /// Whether the power before that loss was positive.
-  bool was_supplying_ = false;
   Duration power_reported_at_{};
   /// When the first valid value arrived, after the start or a gap.
   Duration first_value_at_{};

@@ -33,6 +33,11 @@ class RelayValues {
     return std::clamp(third, std::min(first, second), std::max(first, second));
   }
 
+  /// Of two values the larger, so that one relay cannot enlarge a step.
+  double get_upper_median() const { return count_ == 2 ? get_max_value() : find_median().value(); }
+
+  std::size_t get_count() const { return count_; }
+
   /// Whether there are just two values, of which one must be wrong.
   bool is_ambiguous() const {
     return count_ == 2 &&
@@ -89,9 +94,11 @@ std::optional<VotedLoss> RelayVoter::find_loss(Duration now,
   bool is_inferred = true;
   Duration age = coincidence_window;
   Duration max_age = Duration::max();
+  Duration outage_age{};
   for (const Relay& relay : relays_) {
     const Vote vote = relay.channel.get_vote(now);
     max_age = std::min(max_age, now - relay.channel.get_power_report_time());
+    outage_age = std::max(outage_age, relay.channel.get_outage_age(now));
     // An outvoted relay can still second a vote, but never decides alone.
     available_count +=
         !relay.is_outvoted && (vote != Vote::none || relay.channel.is_available(now)) ? 1 : 0;
@@ -110,6 +117,7 @@ std::optional<VotedLoss> RelayVoter::find_loss(Duration now,
   loss.is_inferred = is_inferred;
   loss.age = age;
   loss.max_age = max_age;
+  loss.outage_age = outage_age;
   return loss;
 }
 
@@ -134,6 +142,43 @@ VotedLoss RelayVoter::measure_power(Duration now, std::optional<Duration> other_
   return {.power_mw = before_mw ? before_mw : unqualified_powers_mw.find_median(),
           .pre_fault_mw = pre_fault_mw.is_ambiguous() ? std::nullopt : pre_fault_mw.find_median(),
           .is_power_qualified = before_mw.has_value()};
+}
+
+std::optional<SupplyOutput> RelayVoter::find_output(Duration now) const {
+  RelayValues present_mw;
+  RelayValues forecast_mw;
+  RelayValues sustained_mw;
+  RelayValues signalled_mw;
+  std::size_t current_count = 0;
+  bool is_confirmed = false;
+  int available_count = 0;
+  for (const Relay& relay : relays_) {
+    const auto output = relay.channel.find_output(now);
+    available_count += !relay.is_outvoted && relay.channel.is_available(now) ? 1 : 0;
+    // As for a loss, an outvoted relay can second a vote, but never decides alone.
+    if (output && (!relay.is_outvoted || output->signalled_mw)) {
+      present_mw.add_value(output->present_mw);
+      forecast_mw.add_value(output->forecast_mw);
+      sustained_mw.add_value(output->sustained_mw);
+      signalled_mw.add_value(output->signalled_mw);
+      current_count += output->has_current ? 1 : 0;
+      is_confirmed |= output->signalled_mw && !relay.is_outvoted;
+    }
+  }
+  if (present_mw.get_count() == 0) {
+    return std::nullopt;
+  }
+  const bool is_voted = signalled_mw.get_count() >= 2 || (available_count == 1 && is_confirmed);
+  return SupplyOutput{present_mw.get_upper_median(), forecast_mw.get_upper_median(),
+                      sustained_mw.find_median().value_or(0),
+                      is_voted ? signalled_mw.find_median() : std::nullopt,
+                      2 * current_count > present_mw.get_count()};
+}
+
+void RelayVoter::rebase_run_down() {
+  for (Relay& relay : relays_) {
+    relay.channel.rebase_run_down();
+  }
 }
 
 void RelayVoter::set_supply(bool is_supply) {
@@ -214,7 +259,9 @@ ElementStatus RelayVoter::get_status(Duration now) const {
                        .has_power = view.has_power.value_or(false),
                        .power_mw = view.power_mw};
   int available_count = 0;
+  Duration slowest_scan{};
   for (const Relay& relay : relays_) {
+    slowest_scan = std::max(slowest_scan, relay.channel.get_max_scan_interval());
     status.faults.at(relay.number) = relay.faults;
     if (!relay.is_outvoted && relay.channel.is_available(now)) {
       ++available_count;
@@ -222,6 +269,8 @@ ElementStatus RelayVoter::get_status(Duration now) const {
           (relay.faults & ~tolerable_faults) == 0 && !relay.channel.is_starting(now) ? 1 : 0;
     }
   }
+  const auto scan_interval = slowest_scan / ElementStatus::scan_interval_unit;
+  status.scan_interval = scan_interval <= ElementStatus::max_scan_interval ? scan_interval : 0;
   status.required_count = available_count >= 2 ? 2 : 1;
   return status;
 }

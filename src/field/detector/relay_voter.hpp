@@ -28,6 +28,9 @@ struct VotedLoss {
   std::optional<double> pre_fault_mw;
   /// False if power_mw is from RelayChannel::find_unqualified_power_mw.
   bool is_power_qualified = true;
+  /// The greatest RelayChannel::get_outage_age. A relay that the others have outvoted can have seen
+  /// the loss long ago.
+  Duration outage_age{};
 };
 
 /// Votes the relays of one element at one site, and supervises them. Times are those of
@@ -43,6 +46,9 @@ class RelayVoter {
                                      std::optional<Duration> other_loss_at = std::nullopt) const;
   /// The powers that find_loss would give if enough relays voted now.
   VotedLoss measure_power(Duration now, std::optional<Duration> other_loss_at) const;
+  /// The median of the relays' outputs. Its signalled_mw needs as many relays as a loss does.
+  std::optional<SupplyOutput> find_output(Duration now) const;
+  void rebase_run_down();
   /// Call when a loss has been found: see RelayChannel::suspend_voting.
   void suspend_voting(Duration now);
   /// The next time after now at which a vote can begin without a reading.

@@ -42,7 +42,8 @@ Duration MessageOrder::get_max_change_age(const Pdu& pdu, TimePoint received_at)
                                        : std::max(received_at - accepted_at_, Duration{});
 }
 
-Duration MessageOrder::estimate_change_age(const Pdu& pdu, TimePoint received_at) const {
+Duration MessageOrder::estimate_change_age(const Pdu& pdu, TimePoint received_at,
+                                           std::optional<TimePoint> opened_at) const {
   constexpr Duration scan_interval = 250ms;
   // Only a difference of the publisher's times is used, so its clock may have any offset.
   const Duration state_age = (received_at - state_received_at_) - (pdu.changed_at - changed_at_);
@@ -51,6 +52,10 @@ Duration MessageOrder::estimate_change_age(const Pdu& pdu, TimePoint received_at
   const Duration min_age = pdu.sequence_number > max_fast_repeat_count
                                ? std::clamp(state_age, Duration{}, max_age)
                                : Duration{};
+  // A time from before the last accepted state, or after this one, is not that of a missed change.
+  if (opened_at && *opened_at > changed_at_ && *opened_at <= pdu.changed_at) {
+    return std::min(min_age + (pdu.changed_at - *opened_at), max_age);
+  }
   const Duration missed_time =
       std::min<Duration>(max_age - min_age, missed_state_count * scan_interval);
   // An input can have changed in any of the missed states. The middle one decides whether the

@@ -20,7 +20,9 @@ class MessageOrder {
   /// clock: 0 for the first message of the next state, else since the last accepted message.
   Duration get_max_change_age(const Pdu& pdu, TimePoint received_at) const;
   /// See RelayMessage::change_age. Call it before accept.
-  Duration estimate_change_age(const Pdu& pdu, TimePoint received_at) const;
+  /// opened_at is the time of the change by the input's own timestamp, on the publisher's clock.
+  Duration estimate_change_age(const Pdu& pdu, TimePoint received_at,
+                               std::optional<TimePoint> opened_at = std::nullopt) const;
   void accept(const Pdu& pdu, TimePoint received_at);
 
   /// When the time-to-live of the last accepted message expires; absent before the first.

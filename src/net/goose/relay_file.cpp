@@ -37,9 +37,8 @@ ElementSettings read_settings(const TomlValue& table) {
 }  // namespace
 
 RelayMapping RelayFileReader::read_mapping(const TomlValue& table, MemberIndex max_index) {
-  // time is accepted, but no relay's clock is used.
   table.check_keys({"kind", "index", "relay", "value", "scale", "position", "power_element",
-                    "loss_signal", "operation_count", "inverted", "qualities", "time"});
+                    "loss_signal", "operation_count", "voltage", "inverted", "qualities", "time"});
   RelayMapping mapping{table.get("index").as_integer<ContingencyId>()};
   if (const auto relay = table.find("relay")) {
     mapping.relay = relay->as_integer<std::uint8_t>(0, max_relay_count - 1);
@@ -56,6 +55,12 @@ RelayMapping RelayFileReader::read_mapping(const TomlValue& table, MemberIndex m
                         mapping.contingency, mapping.relay));
       }
     }
+  }
+  if (mapping.members[RelayInput::voltage] && !mapping.members[RelayInput::value]) {
+    table.get("voltage").throw_error("needs value in the same point, so that one scan gives both");
+  }
+  if (const auto time = table.find("time")) {
+    mapping.time = time->as_integer<MemberIndex>(0, max_index);
   }
   for (const TomlValue& key : table.find_array("inverted")) {
     const auto* const input = std::ranges::find(binary_inputs, key.as_string(), get_key);
@@ -114,6 +119,9 @@ std::string format_relay_mapping(const RelayMapping& mapping) {
     if (mapping.is_inverted[input]) {
       inverted_keys.push_back(get_key(input));
     }
+  }
+  if (mapping.time) {
+    text += fmt::format(", time = {}", *mapping.time);
   }
   if (mapping.scale != 1) {
     text += fmt::format(", scale = {}", mapping.scale);

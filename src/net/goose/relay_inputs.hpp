@@ -19,10 +19,11 @@ enum class RelayInput : std::uint8_t {
   power_element,    ///< 1 while a binary current or power element is picked up.
   loss_signal,      ///< 1 while a link is blocked, or a transfer trip is received.
   operation_count,  ///< The breaker's openings. Only a change has a meaning.
+  voltage,          ///< In any unit, and scanned together with value.
 };
 /// The keys of the mapping file.
-inline constexpr std::array<std::string_view, 5> relay_input_names = {
-    "value", "position", "power_element", "loss_signal", "operation_count"};
+inline constexpr std::array<std::string_view, 6> relay_input_names = {
+    "value", "position", "power_element", "loss_signal", "operation_count", "voltage"};
 
 /// The reading of a position that is neither open nor closed.
 inline constexpr double position_in_transit = 0.5;
@@ -34,9 +35,9 @@ struct PerRelayInput : std::array<T, relay_input_names.size()> {
 };
 using RelayInputSet = PerRelayInput<bool>;
 
-inline constexpr std::array all_relay_inputs = {RelayInput::value, RelayInput::position,
-                                                RelayInput::power_element, RelayInput::loss_signal,
-                                                RelayInput::operation_count};
+inline constexpr std::array all_relay_inputs = {
+    RelayInput::value,       RelayInput::position,        RelayInput::power_element,
+    RelayInput::loss_signal, RelayInput::operation_count, RelayInput::voltage};
 
 struct RelayReading {
   ContingencyId contingency = 0;
@@ -52,7 +53,7 @@ struct RelayMessage {
   Duration time_to_live{};
   /// How long before the receipt an input can have changed: 0 unless messages have been missed.
   Duration max_change_age{};
-  /// An estimate of the same time, from the counters and the clock of the publisher.
+  /// An estimate of the same time, from the publisher's counters and clock, or its position's time.
   Duration change_age{};
 };
 

@@ -31,7 +31,8 @@ namespace {
 
 /// Absent if the member's type does not suit the input.
 std::optional<double> read_input(RelayInput input, const Member& member) {
-  if (input == RelayInput::value || input == RelayInput::operation_count) {
+  if (input == RelayInput::value || input == RelayInput::operation_count ||
+      input == RelayInput::voltage) {
     return get_number(member);
   }
   if (input == RelayInput::position) {
@@ -68,6 +69,22 @@ bool read_relay_inputs(const RelayMapping& mapping, std::span<const Member> memb
                         *is_usable && std::isfinite(value) ? std::optional(value) : std::nullopt});
   }
   return true;
+}
+
+std::optional<TimePoint> find_opening_time(std::span<const RelayMapping> mappings,
+                                           std::span<const Member> members) {
+  std::optional<TimePoint> latest;
+  for (const RelayMapping& mapping : mappings) {
+    const auto position = mapping.members[RelayInput::position];
+    const auto* const time =
+        mapping.time ? std::get_if<TimePoint>(&members[*mapping.time]) : nullptr;
+    if (position && time != nullptr &&
+        read_input(RelayInput::position, members[*position]) ==
+            (mapping.is_inverted[RelayInput::position] ? 1 : 0)) {
+      latest = std::max(latest, std::optional(*time));
+    }
+  }
+  return latest;
 }
 
 }  // namespace goose

@@ -14,6 +14,9 @@ namespace goose {
 /// Appends one reading for each mapped input. Returns false if a member has the wrong type.
 bool read_relay_inputs(const RelayMapping& mapping, std::span<const Member> members,
                        std::vector<RelayReading>& readings);
+/// When the last of the open breakers opened, on the publisher's clock. Absent if none has a time.
+std::optional<TimePoint> find_opening_time(std::span<const RelayMapping> mappings,
+                                           std::span<const Member> members);
 
 }  // namespace goose
 }  // namespace ras

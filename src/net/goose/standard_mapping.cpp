@@ -60,10 +60,11 @@ void add_subscription(const std::string& device, std::span<const PointId> points
   config.subscriptions.push_back(std::move(subscription));
 }
 
-/// The block Status has the analogue value, the position, a quality, the contact's time, which is
-/// not used, and the operation count. The block Protection has the power element, the loss signal
-/// and a quality.
-void add_relay(ContingencyId contingency, std::uint8_t relay, StationLanConfig& config) {
+/// The block Status has the analogue value, the position, a quality, the contact's time, the
+/// operation count and optionally the voltage. The block Protection has the power element, the loss
+/// signal and a quality.
+void add_relay(ContingencyId contingency, std::uint8_t relay, bool has_voltage,
+               StationLanConfig& config) {
   constexpr std::uint16_t first_relay_app_id = first_trip_app_id + 0x100;
   const std::string device =
       fmt::format("C{}{}", contingency, relay == 0 ? "" : fmt::format("R{}", relay));
@@ -80,7 +81,11 @@ void add_relay(ContingencyId contingency, std::uint8_t relay, StationLanConfig& 
   status.members[RelayInput::value] = 0;
   status.members[RelayInput::position] = 1;
   status.members[RelayInput::operation_count] = 4;
-  add_block("Status", 5, status);
+  status.time = 3;
+  if (has_voltage) {
+    status.members[RelayInput::voltage] = 5;
+  }
+  add_block("Status", has_voltage ? 6 : 5, status);
   protection.members[RelayInput::power_element] = 0;
   protection.members[RelayInput::loss_signal] = 1;
   add_block("Protection", 3, protection);
@@ -136,15 +141,16 @@ void add_substation_points(SubstationId substation, std::span<const PointId> sub
 }
 
 void add_monitored_element(const ElementSettings& settings, std::size_t relay_count,
-                           StationLanConfig& config) {
+                           bool has_voltage, StationLanConfig& config) {
   config.elements.push_back(settings);
   for (std::size_t relay = 0; relay < relay_count; ++relay) {
-    add_relay(settings.contingency, static_cast<std::uint8_t>(relay), config);
+    add_relay(settings.contingency, static_cast<std::uint8_t>(relay), has_voltage, config);
   }
 }
 
 StationLanConfig make_detector_lan_config(const GridModel& grid, std::uint32_t detector_site,
-                                          const StationLink& link, std::size_t relay_count) {
+                                          const StationLink& link, std::size_t relay_count,
+                                          bool has_voltage) {
   StationLanConfig config{link};
   for (const ContingencyId id : list_site_contingencies(grid, detector_site)) {
     const Contingency& contingency = grid.contingencies[id];
@@ -155,7 +161,7 @@ StationLanConfig make_detector_lan_config(const GridModel& grid, std::uint32_t d
         relay_count > 1) {
       settings.power_loss_delay = max_power_loss_delay;
     }
-    add_monitored_element(settings, relay_count, config);
+    add_monitored_element(settings, relay_count, has_voltage, config);
   }
   return config;
 }

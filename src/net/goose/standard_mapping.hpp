@@ -20,13 +20,14 @@ StationLanConfig make_substation_lan_config(SubstationId substation,
 /// Detectors A and B differ only in their link.
 StationLanConfig make_detector_lan_config(const GridModel& grid, std::uint32_t detector_site,
                                           const StationLink& link,
-                                          std::size_t relay_count = max_relay_count);
+                                          std::size_t relay_count = max_relay_count,
+                                          bool has_voltage = false);
 
 // These add the same control blocks to an existing mapping, under references and APPIDs that it
 // does not use.
 void add_substation_points(SubstationId substation, std::span<const PointId> substation_points,
                            StationLanConfig& config);
 void add_monitored_element(const ElementSettings& settings, std::size_t relay_count,
-                           StationLanConfig& config);
+                           bool has_voltage, StationLanConfig& config);
 
 }  // namespace ras

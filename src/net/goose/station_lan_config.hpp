@@ -99,6 +99,8 @@ struct RelayMapping {
   double scale = 1;
   /// As in PointMapping, for all of these inputs.
   std::vector<MemberIndex> qualities;
+  /// The time of the position's last change, which dates an opening during a gap in the messages.
+  std::optional<MemberIndex> time;
 
   bool operator==(const RelayMapping&) const = default;
 };

@@ -100,7 +100,8 @@ Subscriber::Result Subscriber::handle_message(const Pdu& pdu, TimePoint received
   }
   const bool has_missed_state = order_.has_missed_state(pdu);
   const Duration max_change_age = order_.get_max_change_age(pdu, received_at);
-  const Duration change_age = order_.estimate_change_age(pdu, received_at);
+  const Duration change_age = order_.estimate_change_age(
+      pdu, received_at, find_opening_time(subscription_.relays, members));
   order_.accept(pdu, received_at);
   const Duration time_to_live = extend_time_to_live(*order_.get_expiry() - received_at);
   expires_at_ = received_at + time_to_live + time_to_live_margin;

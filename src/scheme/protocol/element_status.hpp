@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/time.hpp"
 #include "scheme/protocol/power_reading.hpp"
 
 namespace ras {
@@ -29,6 +30,9 @@ constexpr RelayFaultMask to_mask(RelayFault fault) {
 struct ElementStatus {
   /// So many fit in a heartbeat. A detector with more elements sends them in turn.
   static constexpr std::size_t max_count_per_heartbeat = 32;
+  static constexpr Duration scan_interval_unit = 10ms;
+  /// It is encoded in one byte.
+  static constexpr std::uint8_t max_scan_interval = 127;
 
   ContingencyId contingency = 0;
   std::uint8_t relay_count = 0;
@@ -43,11 +47,14 @@ struct ElementStatus {
   std::optional<float> power_mw;
   /// Absent from a release that neither sends nor reads PowerReadings.
   std::optional<PowerStanding> power_standing;
+  /// The longest of the relays' scan intervals, as ScanMeter bounds them, in scan_interval_unit.
+  /// 0 if a value has changed too rarely to tell.
+  std::uint8_t scan_interval = 0;
 
   bool can_detect() const { return ready_count >= required_count; }
 
   RAS_FIELDS(contingency, relay_count, ready_count, required_count, faults, has_power, power_mw,
-             power_standing)
+             power_standing, scan_interval)
 };
 
 /// What a site with this many working relays for an element tolerates.

@@ -1,5 +1,7 @@
 #include "scheme/protocol/event_time.hpp"
 
+#include "scheme/protocol/balance_step.hpp"
+
 namespace ras {
 namespace {
 
@@ -29,6 +31,7 @@ void shift_trip_times(TripRecord& trip, std::optional<EventRecord>& event, Durat
 
 bool has_same_signed_time(const EventRecord& first, const EventRecord& second) {
   return !first.id.is_test && !second.id.is_test && first.id.contingency == second.id.contingency &&
+         get_step_kind(first) == get_step_kind(second) &&
          std::chrono::abs(get_signed_time(first) - get_signed_time(second)) <=
              (first.id == second.id ? timing::loss_window : timing::arrival_bound);
 }

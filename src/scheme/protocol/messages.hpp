@@ -417,11 +417,13 @@ struct Heartbeat {
   FormatLevel supported_format_level = newest_format_level;
   /// From a substation that has exempt feeders.
   std::optional<HeldExemptions> exemptions;
+  /// From a detector whose supply has just returned: see PowerReadings::frequency.
+  bool needs_frequency = false;
 
   RAS_FIELDS(sent_at, time_request, newest_table, newest_table_received_at, default_table,
              alarm_mask, drop_counts, key_epochs, failed_paths, timing_digest, elements,
              provisioned_model, openings, is_close_blocked, journal_version, failed_restoration_at,
-             unclosed_feeders, supported_format_level, exemptions)
+             unclosed_feeders, supported_format_level, exemptions, needs_frequency)
 };
 
 /// To the sender of a Heartbeat that has a time_request.
@@ -578,8 +580,10 @@ struct PowerReadings {
   std::vector<PowerReading> readings;
   /// The sender has no current readings of its partner, as after its start.
   bool is_reply_requested = false;
+  /// From a controller, on request.
+  std::optional<FrequencyReading> frequency;
 
-  RAS_FIELDS(sent_at, recipient, readings, is_reply_requested)
+  RAS_FIELDS(sent_at, recipient, readings, is_reply_requested, frequency)
 };
 
 /// Controller to controller: the sender holds the table or order that the statement names.

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "base/ids.hpp"
+#include "base/time.hpp"
 
 namespace ras {
 
@@ -25,6 +26,14 @@ struct PowerReading {
   PowerStanding standing = PowerStanding::unverified;
 
   RAS_FIELDS(contingency, power_mw, pre_fault_mw, standing)
+};
+
+struct FrequencyReading {
+  /// The frequency less nominal, as a share of nominal.
+  float deviation_pu = 0;
+  TimePoint measured_at{};
+
+  RAS_FIELDS(deviation_pu, measured_at)
 };
 
 /// Of the larger value: the most by which two detectors differ, and a detector and a meter.

@@ -251,6 +251,13 @@ TEST_F(WitnessTest, ThePartnerConfirmsARise) {
   EXPECT_THAT(list_confirmed_powers_kw(), testing::ElementsAre(400'000, 400'000));
 }
 
+TEST_F(WitnessTest, BothReportsConfirmADriftThatNoReadingHasShown) {
+  run_for(2s);
+  power_mw = 306;
+  run_for(10ms);
+  EXPECT_THAT(list_confirmed_powers_kw(), testing::ElementsAre(306'000, 306'000));
+}
+
 TEST_F(WitnessTest, ADetectorAloneConfirmsNothing) {
   run_for(2s);
   detectors[1].reset();

@@ -253,7 +253,7 @@ void LossDetector::report_loss(Element& element, VotedLoss loss, Instant now,
                    to_kilowatts(loss.pre_fault_mw),
                    choice.is_disputed,
                    std::nullopt,
-                   find_witness_kw(element, choice, now.monotonic)},
+                   find_witness_kw(element, choice, loss.power_mw, now.monotonic)},
                   now.time);
   }
 }

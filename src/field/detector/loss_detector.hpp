@@ -106,7 +106,7 @@ class LossDetector {
   void follow_supply(Element& element, Instant now);
   void report_step(Element& element, SupplyStep step, Instant now);
   std::optional<std::int32_t> find_witness_kw(const Element& element, const PowerChoice& choice,
-                                              Duration now) const;
+                                              std::optional<double> power_mw, Duration now) const;
   std::optional<Duration> find_other_loss_time(const Element& element, Instant now) const;
   void update_own_power(Element& element, Instant now);
   void report_old_loss(Element& element, Instant now);

@@ -66,7 +66,7 @@ void LossDetector::report_step(Element& element, SupplyStep step, Instant now) {
     const PowerChoice choice =
         element.comparison.choose_power(element.comparison.get_own_power(), now.monotonic);
     detection.is_power_disputed = choice.is_disputed;
-    detection.witness_kw = find_witness_kw(element, choice, now.monotonic);
+    detection.witness_kw = find_witness_kw(element, choice, step.from_mw, now.monotonic);
   }
   if (kind == StepKind::opening) {
     element.lost_at = now.monotonic;
@@ -111,10 +111,15 @@ void LossDetector::add_preferred_report(const EventRecord& report, Instant now) 
 
 std::optional<std::int32_t> LossDetector::find_witness_kw(const Element& element,
                                                           const PowerChoice& choice,
+                                                          std::optional<double> power_mw,
                                                           Duration now) const {
-  return has_steps_ && element.is_supply
-             ? to_kilowatts(element.comparison.find_witness_mw(choice, now))
-             : std::nullopt;
+  const auto witness_mw = has_steps_ && element.is_supply
+                              ? element.comparison.find_witness_mw(choice, now)
+                              : std::nullopt;
+  // A substation acts on either detector's report, so the age of a reading must not separate them.
+  const bool is_confirmed =
+      witness_mw && power_mw && element.comparison.matches_meter(*power_mw, *witness_mw);
+  return to_kilowatts(is_confirmed ? power_mw : witness_mw);
 }
 
 }  // namespace ras

@@ -68,6 +68,8 @@ class PowerComparison {
   PowerStanding get_standing() const { return standing_; }
   /// Whether the values differ by no more than those of two working detectors.
   bool are_agreeing(double first_mw, double second_mw) const;
+  /// The same for a detector and a meter.
+  bool matches_meter(double power_mw, double meter_mw) const;
 
   /// How soon after the last reading to the partner the next one is due.
   Duration get_send_interval(Duration now) const;
@@ -90,7 +92,6 @@ class PowerComparison {
     bool are_unanswered(Duration now) const;
   };
 
-  bool matches_meter(double power_mw, double meter_mw) const;
   /// Null unless the partner's reading is current.
   const Partner* find_partner(Duration now) const;
   std::optional<double> find_meter_mw(Duration now) const;

@@ -232,6 +232,23 @@ type UnderfrequencyShed = {
   feeders: number[];
   load_mw: number;
 };
+type Overload = { branch: number; name: string; loading_percent: number };
+type ReliefProposal = {
+  overloads: Overload[];
+  feeders: number[];
+  load_mw: number;
+  is_sufficient: boolean;
+};
+type LoopAction = {
+  action_id: number;
+  issued_at_us: number;
+  replaced_event_id: string | null;
+  failed_feeders: number[];
+  overloads: Overload[];
+  planned_mw: number;
+  tripped_mw: number;
+  targets: { feeder: number; status: string }[];
+};
 type Target = {
   feeder: number;
   feeder_name: string;

@@ -12,6 +12,7 @@ import { createHealthPage } from "./pages/health.js";
 import { createMatrixPage } from "./pages/matrix.js";
 import { createOperationsPage } from "./pages/operations.js";
 import { createOverviewPage } from "./pages/overview.js";
+import { createLoopActionsPage } from "./pages/relief.js";
 import { createSettingsPage } from "./pages/settings.js";
 import { createWhatIfPage } from "./pages/what_if.js";
 import { renderStatusBar } from "./status_bar.js";
@@ -28,6 +29,7 @@ const routes = [
   { name: "operations", label: "Operations", create: createOperationsPage },
   { name: "settings", label: "Settings", create: createSettingsPage },
   { name: "underfrequency", create: createUnderfrequencyPage },
+  { name: "loop-actions", create: createLoopActionsPage },
   { name: "event", create: createEventPage },
 ];
 const roles = ["viewer", "operator", "engineer"];

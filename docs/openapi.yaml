@@ -453,6 +453,7 @@ paths:
                 load_mw: {type: number, exclusiveMinimum: 0}
                 zone: &zone {type: [integer, "null"], description: Absent or null for the whole grid.}
                 feeders: {type: array, items: {type: integer}, minItems: 1, description: "From the preview: these feeders are ordered, or the answer is 409. A leader of release 0.2 selects its own."}
+                is_relief: {type: boolean, description: "With feeders from /relief-proposal: no priority applies, and no other feeder replaces one that fails."}
                 comment: *comment
       responses:
         "200":
@@ -779,6 +780,65 @@ paths:
                 properties:
                   items: {type: array, items: {$ref: "#/components/schemas/UncommandedOpening"}}
                   next_cursor: *cursor
+        default: *error
+
+  /loop-actions:
+    get:
+      summary: The controllers' replacements of failed targets, and their relief of overloads
+      description: Their trips name no event. Until an upgrade from release 0.2 has finished, they are stored as an event's make-up instead.
+      x-role: viewer
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  items:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        action_id: {type: integer}
+                        cause: {enum: [makeup, relief]}
+                        issued_at_us: {type: integer}
+                        version: {type: integer, description: The version whose entry bounds it.}
+                        replaced_event_id: {type: [string, "null"], description: The latest event of the episode whose shed it completes. Null for relief.}
+                        failed_feeders: {type: array, items: {type: integer}, description: Empty if the entry's load had fallen.}
+                        overloads: &overloads
+                          type: array
+                          items: {type: object, properties: {branch: {type: integer}, name: {type: string}, loading_percent: {type: number}}}
+                        planned_mw: {type: number}
+                        tripped_mw: {type: number}
+                        targets:
+                          type: array
+                          items: {type: object, properties: {feeder: {type: integer}, feeder_name: {type: string}, status: {enum: [tripped, breaker_failed, unconfirmed]}}}
+                  next_cursor: *cursor
+        default: *error
+
+  /relief-proposal:
+    get:
+      summary: The overloads that the scheme may not relieve by itself, and feeders that would
+      description: To shed them, send load_mw and feeders to /manual-sheds with is_relief. With no such overload, the lists are empty.
+      x-role: viewer
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  planned_at_us: {type: [integer, "null"]}
+                  overloads: *overloads
+                  feeders: *ids
+                  feeder_names: {type: array, items: {type: string}}
+                  load_mw: {type: number}
+                  is_sufficient: {type: boolean, description: Whether the feeders end every overload.}
         default: *error
 
   /trips:
@@ -1222,6 +1282,7 @@ components:
         peak_load_percent: {type: number}
         min_relief_percent: {type: number}
         overfrequency_reclose_s: {type: number}
+        allows_relief_beyond_entry: {type: boolean}
         contingency_caps_mw: {type: array, items: {type: [number, "null"]}, description: By contingency; null for no cap.}
         zone_caps_mw: {type: array, items: {type: [number, "null"]}, description: By zone; null for no cap.}
         allows_large_relief: {type: array, items: {type: boolean}, description: By contingency.}
@@ -1446,7 +1507,7 @@ components:
         openings:
           type: array
           description: Everything that opened in the episode, by cause. Trips that name no event count until 30 s after its last event, or until the next episode.
-          items: {type: object, properties: {cause: {enum: [table, default, makeup, underfrequency, manual, frequency_loop, cause_unknown]}, feeders: *ids, load_mw: {type: number}}}
+          items: {type: object, properties: {cause: {enum: [table, default, makeup, underfrequency, manual, frequency_loop, relief, cause_unknown]}, feeders: *ids, load_mw: {type: number}}}
         targets:
           type: array
           items:
@@ -1483,7 +1544,7 @@ components:
         tripped_feeders: *ids
         tripped_mw: {type: number}
         excluded_feeders: {<<: *ids, description: Targets shown not to have opened.}
-        makeup_feeders: *ids
+        makeup_feeders: {type: array, items: {type: integer}, description: Of the replacements for this episode. tripped_feeders and tripped_mw include those that opened.}
 
     Trip:
       type: object
@@ -1491,7 +1552,7 @@ components:
         feeder: {type: integer}
         event_id: {type: [string, "null"]}
         version: {type: integer}
-        cause: {enum: [table, default, makeup, underfrequency, manual, frequency_loop]}
+        cause: {enum: [table, default, makeup, underfrequency, manual, frequency_loop, relief]}
         outcome: {enum: [tripped, breaker_failed]}
         commanded_at_us: {type: integer}
         load_mw: {type: number}

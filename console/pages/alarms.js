@@ -10,6 +10,7 @@ import {
   createSection,
   createTable,
 } from "../widgets.js";
+import { createProposalSection } from "./relief.js";
 
 const maxRowCount = 500;
 const doubleClickMs = 700;
@@ -79,6 +80,10 @@ export function createAlarmsPage(context) {
     const failures = items.some((alarm) => alarm.name === "breaker_defective")
       ? await readApi("/breaker-failures")
       : { items: [] };
+    /** @type {ReliefProposal | null} */
+    const proposal = items.some((alarm) => alarm.name === "overload_unrelieved")
+      ? await readApi("/relief-proposal")
+      : null;
     const rows = items
       .slice(0, maxRowCount)
       .map((alarm) => [
@@ -97,6 +102,9 @@ export function createAlarmsPage(context) {
             createButton("Acknowledge", () => acknowledgeAlarm(alarm), context.hasRole("operator")),
       ]);
     return [
+      proposal !== null &&
+        proposal.overloads.length > 0 &&
+        createProposalSection(context, proposal),
       items.length > maxRowCount &&
         createParagraph(`Showing the ${maxRowCount} most severe of ${items.length}.`, "warning"),
       createTable(

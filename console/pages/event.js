@@ -99,7 +99,8 @@ function renderReport(grid, event) {
   const missingLabel = event.is_test ? "Not confirmed" : "Not tripped";
   const stages = event.openings.find((opening) => opening.cause === "underfrequency");
   const loop = event.openings.find((opening) => opening.cause === "frequency_loop");
-  // A make-up serves the whole episode, whichever event its commands name.
+  const makeup = event.openings.find((opening) => opening.cause === "makeup");
+  // Only the local default, and release 0.2, store a make-up under an event.
   const makeupMw = event.targets
     .filter((target) => target.status === "tripped" && target.trip?.cause === "makeup")
     .reduce((sum, target) => sum + (target.trip?.load_mw ?? 0), 0);
@@ -121,7 +122,7 @@ function renderReport(grid, event) {
         : createLoadFigures(event.added_entry_mw, Math.max(0, event.tripped_mw - makeupMw))),
       loop && createFigure("Frequency loop", formatMw(loop.load_mw), "critical"),
       stages && createFigure("Under-frequency stages", formatMw(stages.load_mw), "critical"),
-      makeupMw > 0 && createFigure("Make-up for the episode", formatMw(makeupMw)),
+      makeup && createFigure("Make-up for the episode", formatMw(makeup.load_mw)),
       event.withheld_mw > 0 && createFigure("Relief withheld", formatMw(event.withheld_mw)),
       event.deferred_mw > 0 &&
         createFigure("Waiting for the frequency", formatMw(event.deferred_mw), "critical"),

@@ -54,7 +54,10 @@ export function createEventsPage(context, cursor) {
     /** @type {List<EventTotals>} */
     const events = await readPage("/events", cursor);
     return [
-      createRow(createElement("a", { href: "#/underfrequency" }, "Under-frequency sheds")),
+      createRow(
+        createElement("a", { href: "#/underfrequency" }, "Under-frequency sheds"),
+        createElement("a", { href: "#/loop-actions" }, "Replacements and relief"),
+      ),
       createEventTable(events.items),
       createPageLinks("events", cursor, events),
     ];

@@ -57,15 +57,16 @@ export function createSettingsForm(grid, settings) {
     });
   }
 
-  /** @param {string} field An array of booleans. @param {number} index */
+  /** @param {string} field A boolean, or an array of them. @param {number} [index] */
   function createFlagControl(field, index) {
     const control = createSelect(
-      `${field}.${index}`,
+      index === undefined ? field : `${field}.${index}`,
       ["no", "yes"].map((answer) => [answer, answer]),
-      settings[field][index] ? "yes" : "no",
+      (index === undefined ? settings[field] : settings[field][index]) ? "yes" : "no",
     );
     return trackEdits(control, (changes) => {
-      changes[field] = { ...changes[field], [index]: control.value === "yes" };
+      const edited = control.value === "yes";
+      changes[field] = index === undefined ? edited : { ...changes[field], [index]: edited };
     });
   }
 
@@ -73,7 +74,7 @@ export function createSettingsForm(grid, settings) {
   const createList = (title, headings, rows) =>
     createSection(title, createElement("div", { class: "scroll" }, createTable(headings, rows)));
   const scalarFields = Object.keys(settings).filter(
-    (field) => typeof settings[field] === "number" && field !== "format_version",
+    (field) => ["number", "boolean"].includes(typeof settings[field]) && field !== "format_version",
   );
   const element = createElement(
     "div",
@@ -104,7 +105,10 @@ export function createSettingsForm(grid, settings) {
       createList(
         "Thresholds",
         ["Setting", "Value"],
-        scalarFields.map((field) => [formatIdentifier(field), createControl(field)]),
+        scalarFields.map((field) => [
+          formatIdentifier(field),
+          typeof settings[field] === "boolean" ? createFlagControl(field) : createControl(field),
+        ]),
       ),
       feederPicker.element,
     ),

@@ -68,10 +68,11 @@ void Audit::count_miss(const Loss& loss, NodeId node, Duration deadline,
 Findings check_promises(const RunRecords& run) {
   Findings findings;
   findings.physical_outcome = run.physical_outcome;
-  const std::vector<ExpectedShed> sheds = compute_expected_sheds(run);
+  std::vector<ExpectedShed> sheds = compute_expected_sheds(run);
+  assign_replacements(run, sheds);
   for (const auto check :
        {check_versions, check_trip_deadlines, check_reports, check_commands, check_shed_totals,
-        check_makeups, check_degraded_operation, check_default_sheds, check_history,
+        check_makeups, check_relief, check_degraded_operation, check_default_sheds, check_history,
         check_run_downs, check_outcomes, check_overfrequency, check_frequency_loop, check_units,
         check_warnings, check_expectations, check_completeness}) {
     check({run, sheds, findings});

@@ -30,6 +30,7 @@ Expectations measure_expected_values(const RunRecords& run) {
           {"max_table_mw", outcome.shed_mw["table"]},
           {"max_default_mw", outcome.shed_mw["default"]},
           {"max_makeup_mw", outcome.shed_mw["makeup"]},
+          {"max_relief_mw", outcome.shed_mw["relief"]},
           {"max_underfrequency_mw", outcome.shed_mw["underfrequency"]},
           {"max_frequency_loop_mw", outcome.shed_mw["frequency_loop"]},
           {"max_manual_mw", outcome.shed_mw["manual"]}};

@@ -35,6 +35,8 @@ struct ExpectedShed {
   /// opened.
   double correction_mw = 0;
   double reused_mw = 0;
+  /// The leader's replacements that opened while this was the latest loss on their version.
+  std::vector<const Command*> replacements;
 
   const Loss& get_first_open_loss() const {
     return *std::ranges::min(open_losses, {}, &Loss::index);

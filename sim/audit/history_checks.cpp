@@ -111,9 +111,17 @@ void check_loss(const Audit& audit, const Loss& loss) {
   };
   audit.findings.check("P8 detected loss", {loss.history != nullptr, find_excuse},
                        "the loss {} is not in the final history", loss.name);
-  for (const Command* const trip : run.trips[loss.index]) {
+  std::vector<const Command*> trips = run.trips[loss.index];
+  std::ranges::copy_if(audit.sheds[loss.index].replacements, std::back_inserter(trips),
+                       &Command::is_loop_order);
+  for (const Command* const trip : trips) {
     if (trip->has_operated && loss.history != nullptr) {
-      const Verdict verdict(loss.history->tripped_feeders.contains(trip->feeder), [&] {
+      const auto has_trip = [&](const HistoryEpisode& episode) {
+        return episode.tripped_feeders.contains(trip->feeder) &&
+               (&episode == loss.history ||
+                (trip->is_loop_order() && episode.prefix_versions.back() == trip->version));
+      };
+      const Verdict verdict(std::ranges::any_of(run.history, has_trip), [&] {
         return excuse_if(!could_commit(run, run.get_substation(trip->feeder), trip->time),
                          "the substation stopped before it could reach a quorum");
       });
@@ -157,6 +165,15 @@ void check_episode(const Audit& audit, const HistoryEpisode& episode) {
       // A position cannot show which of two live commands moved the breaker.
       const TimePoint opened_at = run.find_open_time(trip->feeder, trip->time);
       if (trip->has_operated || (opened_at > trip->time && opened_at <= trip->time + 1s)) {
+        opened.insert(trip->feeder);
+      }
+    }
+  }
+  // A replacement names no event, and can open after the next episode has begun.
+  for (const ExpectedShed& shed : std::span(audit.sheds).subspan(losses.front()->index)) {
+    for (const Command* const trip : shed.replacements) {
+      if (trip->version == episode.prefix_versions.back() &&
+          trip->time <= losses.back()->time + run.table_life) {
         opened.insert(trip->feeder);
       }
     }

@@ -98,14 +98,14 @@ bool has_only_base_overloads(const Outcome& outcome, const Sheds& sheds) {
 }
 
 /// Whether feeders closed while the last event was in flight, and healthy controllers then left the
-/// overload alone. No table could prevent it, but a make-up could relieve it.
+/// overload alone. No table could prevent it, but they could relieve it or propose that.
 bool has_ignored_reclose(const RunRecords& run, const Outcome& outcome) {
   const Loss& loss = *outcome.losses.back();
   const Interval flight{loss.time, loss.time + run.trip_deadline};
   const Interval after{loss.time, loss.time + 3s};
   bool has_close = false;
   for (const Command& command : run.commands | std::views::join) {
-    if (command.cause == "makeup" && after.contains(command.time)) {
+    if ((command.cause == "makeup" || command.cause == "relief") && after.contains(command.time)) {
       return false;
     }
     has_close |= !command.is_trip && command.has_operated && flight.contains(command.moved_at);
@@ -115,6 +115,7 @@ bool has_ignored_reclose(const RunRecords& run, const Outcome& outcome) {
          run.can_commit({after.from - catch_up_time, after.to}) &&
          run.faults.are_connected(run.list_substations(), after) &&
          !run.faults.has_heavy_loss(after) &&
+         !run.has_controller_alarm("overload_unrelieved", after) &&
          !run.faults.has_step({"step_load", "restore", "close_by_hand"}, after);
 }
 

@@ -47,13 +47,11 @@ void check_shed_totals(const Audit& audit);
 /// Whether the load stepped after the last measurement of some shed's targets. A step just after
 /// the trips gives the same telemetry.
 bool has_unmeasured_load_step(const RunRecords& run, std::span<const ExpectedShed> sheds);
-/// The parts of P5 and P8 that limit a make-up.
+/// The parts of P5 and P8 that limit the leader's replacements, and its relief.
 void check_makeups(const Audit& audit);
-/// The load of the missed targets, less their make-up, of the recent losses before the sheds and of
-/// the unreported ones among them or before their make-up. A measurement cannot tell whose
-/// shortfall it shows.
-double sum_owed_mw(const Audit& audit, std::span<const ExpectedShed> sheds);
-inline constexpr Excuse owed_excuse = "the shed for another loss was short by as much";
+void check_relief(const Audit& audit);
+/// Sets ExpectedShed::replacements.
+void assign_replacements(const RunRecords& run, std::span<ExpectedShed> sheds);
 /// P6.
 void check_degraded_operation(const Audit& audit);
 void check_default_sheds(const Audit& audit);

@@ -114,7 +114,11 @@ struct Command {
   bool is_frequency_trip() const { return cause == "underfrequency" || cause == "frequency_loop"; }
   /// A substation's own make-up, which has no table's entry as its bound.
   bool is_default_makeup() const { return cause == "makeup" && version == 0; }
-  /// Whether a make-up order of the leader opened the breaker.
+  /// Whether a loop of the leader ordered it. It then names no event.
+  bool is_loop_order() const {
+    return event_id.empty() && (cause == "makeup" || cause == "relief");
+  }
+  /// Whether a replacement that the leader ordered opened the breaker.
   bool is_ordered_makeup_opening() const {
     return has_operated && cause == "makeup" && !is_default_makeup();
   }

@@ -20,8 +20,6 @@ struct ShedTotals {
   double due_mw = 0;
   /// The table's MW of each due target that never opened.
   std::map<FeederId, double> missed_mw;
-  /// The relief that a storm budget left to a later make-up.
-  std::map<FeederId, double> withheld_mw;
   double max_feeder_mw = 0;
   /// By cause.
   std::map<std::string, double> shed_mw;
@@ -52,17 +50,16 @@ ShedTotals compute_totals(const RunRecords& run, Episode episode) {
         }
       }
     }
-    for (const FeederId feeder : shed.withheld_feeders) {
-      totals.withheld_mw[feeder] = shed.table->rule.get_feeder_mw(feeder);
+    for (const Command* const trip : shed.replacements) {
+      totals.shed_mw["makeup"] += trip->load_mw;
+      totals.max_feeder_mw = std::max(totals.max_feeder_mw, trip->load_mw);
     }
     for (const Command* const trip : run.trips[loss.index]) {
-      if (!trip->has_operated) {
+      if (!trip->has_operated || trip->is_ordered_makeup_opening()) {
         continue;
       }
       totals.shed_mw[trip->is_default_makeup() ? "default" : trip->cause] += trip->load_mw;
-      if (trip->cause == "makeup" && !trip->is_default_makeup()) {
-        totals.max_feeder_mw = std::max(totals.max_feeder_mw, trip->load_mw);
-      } else if (trip->cause == "table" && shed.table != nullptr) {
+      if (trip->cause == "table" && shed.table != nullptr) {
         totals.entry_mw +=
             !shed.targets.contains(trip->feeder) && is_repeated_shed(run, *shed.table, *trip)
                 ? trip->load_mw
@@ -113,72 +110,6 @@ double sum_alternative_mw(const RunRecords& run, Episode episode, double makeup_
   return total_mw;
 }
 
-/// The nominal load of the feeders that a table had open, and that were closed at its loss. The
-/// tables are those of the last loss, and of each loss that a make-up names.
-double sum_reclosed_mw(const RunRecords& run, Episode episode) {
-  std::map<FeederId, double> reclosed_mw;
-  for (const ExpectedShed& shed : episode) {
-    if (shed.table == nullptr ||
-        (&shed != &episode.back() &&
-         std::ranges::none_of(run.trips[shed.loss->index], &Command::is_ordered_makeup_opening))) {
-      continue;
-    }
-    for (FeederId feeder = 0; feeder < run.grid.feeders.size(); ++feeder) {
-      if (run.find_open_time(feeder, shed.table->snapshot.from) <= shed.table->snapshot.to &&
-          shed.table->rule.get_feeder_mw(feeder) == 0 &&
-          !run.is_open(feeder, shed.loss->time + run.trip_deadline + 50ms)) {
-        reclosed_mw[feeder] = run.grid.feeders[feeder].load_mw;
-      }
-    }
-  }
-  return sum_load_mw(reclosed_mw);
-}
-
-/// The load of the make-up trips just before which a branch was overloaded.
-double sum_overload_makeup_mw(const RunRecords& run, Episode episode) {
-  double total_mw = 0;
-  for (const ExpectedShed& shed : episode) {
-    for (const Command* const trip : run.trips[shed.loss->index]) {
-      if (trip->cause == "makeup" && trip->has_operated &&
-          run.find_extremes({trip->time - measurement_age, trip->time}).max_loading_percent > 100) {
-        total_mw += trip->load_mw;
-      }
-    }
-  }
-  return total_mw;
-}
-
-/// The table's load of the feeders that are withheld for two sheds with no open loss in common.
-double sum_repeated_withheld_mw(Episode episode) {
-  std::map<FeederId, double> repeated_mw;
-  for (const ExpectedShed& shed : episode) {
-    for (const ExpectedShed& earlier : Episode(episode.data(), &shed)) {
-      if (std::ranges::find_first_of(shed.open_losses, earlier.open_losses) !=
-          shed.open_losses.end()) {
-        continue;
-      }
-      for (const FeederId feeder : shed.withheld_feeders) {
-        if (earlier.withheld_feeders.contains(feeder)) {
-          repeated_mw[feeder] = shed.table->rule.get_feeder_mw(feeder);
-        }
-      }
-    }
-  }
-  return sum_load_mw(repeated_mw);
-}
-
-double sum_smaller_loss_relief_mw(Episode episode) {
-  std::map<FeederId, double> relief_mw;
-  for (const ExpectedShed& shed : episode) {
-    if (shed.table != nullptr) {
-      for (const FeederId feeder : compute_smaller_loss_relief(*shed.table, shed.open_losses)) {
-        relief_mw[feeder] = shed.table->rule.get_feeder_mw(feeder);
-      }
-    }
-  }
-  return sum_load_mw(relief_mw);
-}
-
 Excuse find_excess_excuse(const Audit& audit, Episode episode, ShedTotals& totals,
                           double excess_mw) {
   const RunRecords& run = audit.run;
@@ -186,19 +117,6 @@ Excuse find_excess_excuse(const Audit& audit, Episode episode, ShedTotals& total
   const Interval tables{first_time - run.table_life, episode.back().loss->time + run.trip_deadline};
   if (excess_mw <= totals.load_error_mw && run.faults.has_step({"step_load"}, tables)) {
     return "the load stepped after it was measured";
-  }
-  if (excess_mw <= std::min(totals.shed_mw["makeup"], sum_owed_mw(audit, episode))) {
-    return owed_excuse;
-  }
-  const double overload_makeup_mw = sum_overload_makeup_mw(run, episode);
-  if (excess_mw <= std::min(overload_makeup_mw, sum_reclosed_mw(run, episode))) {
-    return "a make-up offset load that had closed since the table's snapshot";
-  }
-  if (excess_mw <= std::min(overload_makeup_mw, sum_repeated_withheld_mw(episode))) {
-    return "two versions withheld the same feeders for different losses";
-  }
-  if (excess_mw <= std::min(overload_makeup_mw, sum_smaller_loss_relief_mw(episode))) {
-    return "a make-up shed the relief of a loss that was smaller than its table's";
   }
   if (excess_mw <= sum_alternative_mw(run, episode, totals.shed_mw["makeup"])) {
     return "another event was simultaneous or still in flight";
@@ -299,18 +217,17 @@ void check_episode(const Audit& audit, Episode episode) {
   const double own_mw = shed_mw["table"] + shed_mw["makeup"];
   audit.findings.losses[first.index].episode_mw = {totals.due_mw, own_mw + shed_mw["default"]};
 
-  const double excess_mw =
-      own_mw - totals.entry_mw - sum_load_mw(totals.withheld_mw) - totals.get_tolerance_mw();
+  const double excess_mw = own_mw - totals.entry_mw - totals.get_tolerance_mw();
   audit.findings.check(
       "P5 upper bound",
       {excess_mw <= 0, [&] { return find_excess_excuse(audit, episode, totals, excess_mw); }},
       "the {} events from {} shed {:.1f} MW, {:.1f} of it as make-up, for an entry of {:.1f} MW",
       episode.size(), first.name, own_mw, shed_mw["makeup"], totals.entry_mw);
 
-  const double lower_mw =
-      own_mw + shed_mw["default"] +
-      run.sum_underfrequency_mw({first.time, episode.back().loss->time + makeup_time}) +
-      run.sum_opened_mw("frequency_loop", {first.time, episode.back().loss->time + makeup_time});
+  const Interval interval{first.time, episode.back().loss->time + makeup_time};
+  const double lower_mw = own_mw + shed_mw["default"] + run.sum_underfrequency_mw(interval) +
+                          run.sum_opened_mw("frequency_loop", interval) +
+                          run.sum_opened_mw("relief", interval);
   const double shortfall_mw = totals.due_mw - lower_mw - totals.get_tolerance_mw();
   audit.findings.check("P5 lower bound",
                        {shortfall_mw <= 0,

@@ -174,7 +174,7 @@ void check_cause(const Audit& audit, const Command& trip, SelectionCache& select
     audit.findings.check(rule, is_underfrequency_real(run, trip),
                          "feeder {} tripped on under-frequency at {:.3f} s, above its stage",
                          trip.feeder, time_s);
-  } else if (trip.cause != "manual" && !trip.is_frequency_trip() &&
+  } else if (trip.cause != "manual" && !trip.is_frequency_trip() && !trip.is_loop_order() &&
              audit.findings.check(
                  rule, trip.loss != nullptr,
                  "feeder {} got a {} trip at {:.3f} s for event '{}', which is no loss",

@@ -90,7 +90,7 @@ void check_withheld_relief(const Audit& audit, const ExpectedShed& shed) {
         "P9 withheld relief",
         end.max_loading_percent <= 100 ||
             end.max_frequency_hz > high_frequency_pu * run.grid.frequency.nominal_hz ||
-            std::ranges::count(run.trips[loss.index], "makeup", &Command::cause) > 0,
+            run.sum_opened_mw("relief", {loss.time, after.to}) > 0,
         "event {}: relief was still withheld at {:.2f} Hz", loss.name, end.max_frequency_hz);
   }
 }

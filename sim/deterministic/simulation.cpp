@@ -3,6 +3,7 @@
 #include "arming/reporting/table_json.hpp"
 #include "base/time_units.hpp"
 #include "controller/api/event_report.hpp"
+#include "controller/tracking/loop_action_summary.hpp"
 #include "grid/retirement.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "sim/audit/promise_checks.hpp"
@@ -44,8 +45,10 @@ bool read_back_history(World& world, VirtualPlayer& player) {
   if (!wait_until(world, [&] { return get_leader()->get_consensus_status().is_ready_leader; })) {
     return false;
   }
-  for (const auto& episode : get_leader()->get_state().get_history().get_episodes()) {
-    world.add_record("episodes", api::convert_episode(summarize_episode(episode)));
+  const History& history = get_leader()->get_state().get_history();
+  for (const auto& episode : history.get_episodes()) {
+    world.add_record("episodes",
+                     api::convert_episode(summarize_with_replacements(history, episode)));
   }
   return true;
 }

@@ -225,6 +225,10 @@ void patch_field(const GridModel& model, const std::string& name, const Json& va
     patch_caps(name, value, model.zones.size(), settings.zone_caps_mw);
   } else if (name == "allows_large_relief") {
     patch_flags(name, value, model.contingencies.size(), settings.large_relief_contingencies);
+  } else if (name == "allows_relief_beyond_entry") {
+    Flag flag;
+    parse_value(name, value, flag);
+    settings.allows_relief_beyond_entry = flag.is_set;
   } else if (name == "protected_feeders") {
     parse_feeder_set(name, value, settings.protected_feeders);
   } else if (name == "inhibited_feeders") {
@@ -302,6 +306,7 @@ Json convert_settings_to_json(const Settings& settings) {
   for (ContingencyId id = 0; id < settings.gains.size(); ++id) {
     allows_large_relief.push_back(settings.large_relief_contingencies.contains(id));
   }
+  document["allows_relief_beyond_entry"] = settings.allows_relief_beyond_entry;
   for (const ContingencyMode mode : settings.modes) {
     document["modes"].push_back(contingency_mode_names.at(static_cast<std::size_t>(mode)));
   }

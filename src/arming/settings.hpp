@@ -52,6 +52,10 @@ struct Settings {
   std::vector<FeederId> unclassified_feeders;
   /// Registered units that are not tripped for the time being.
   UnitSet inhibited_units;
+  /// Whether the relief loop may shed more than 5% beyond the entry. That cures the overloads which
+  /// it otherwise proposes to the operator, but gives up P5, so it is off. Turn it on where no
+  /// operator can act within an overload's minutes; see journal/three-loops.md.
+  bool allows_relief_beyond_entry = false;
 
   bool operator==(const Settings&) const = default;
   static constexpr std::size_t min_field_count = 17;
@@ -59,7 +63,7 @@ struct Settings {
              branch_margin_percent, balance_margin_percent, priority_weight_percent,
              light_load_percent, peak_load_percent, min_relief_percent, contingency_caps_mw,
              zone_caps_mw, overfrequency_reclose_s, large_relief_contingencies,
-             unclassified_feeders, inhibited_units)
+             unclassified_feeders, inhibited_units, allows_relief_beyond_entry)
 };
 
 /// Zones in the order of their IDs, every gain 1, everything armed, and the model's protected

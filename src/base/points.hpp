@@ -44,10 +44,11 @@ enum class BreakerAction : std::uint8_t { trip, close };
 enum class TripCause : std::uint8_t {
   table,
   local_default,
-  makeup,
+  makeup,          ///< The replacement of a failed command.
   underfrequency,  ///< A stage.
   manual,
   frequency_loop,  ///< From format level 1.
+  relief,          ///< Of a measured overload. From format level 1.
 };
 
 /// Whether a substation decides such a trip from its own frequency, with no event or order.
@@ -60,7 +61,7 @@ constexpr bool is_frequency_cause(TripCause cause) {
 struct BreakerCommand {
   FeederId feeder = 0;
   BreakerAction action = BreakerAction::trip;
-  /// Absent for a close, a manual trip, and a trip for which is_frequency_cause holds.
+  /// Absent for a close, an ordered trip, and a trip for which is_frequency_cause holds.
   std::optional<EventId> event;
   Version version = default_version;
   TripCause cause = TripCause::table;
@@ -82,6 +83,8 @@ constexpr std::string_view to_string(TripCause cause) {
       return "manual";
     case TripCause::frequency_loop:
       return "frequency_loop";
+    case TripCause::relief:
+      return "relief";
   }
   return "unknown";
 }

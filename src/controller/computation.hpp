@@ -13,6 +13,7 @@ namespace ras {
 
 struct AcFindings;
 struct ImportStudy;
+struct LoopPlan;
 
 /// At most one computation of each kind is outstanding. Kinds must not wait for each other.
 enum class ComputationKind : std::uint8_t {
@@ -45,6 +46,7 @@ struct ComputationResult {
   bool is_snapshot_valid = false;
   std::shared_ptr<const AcFindings> ac_findings;
   std::shared_ptr<const ImportStudy> import_study;
+  std::shared_ptr<LoopPlan> loop_plan;
   /// Why the computation has failed. Only kind is then set besides.
   std::optional<std::string> error;
 };

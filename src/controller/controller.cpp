@@ -379,6 +379,7 @@ void Controller::update_alarms(Duration monotonic) {
   }
   if (consensus_.is_caught_up) {
     episode_alarms_.add_alarms(context_, registry_, now, alarms);
+    makeup_planner_.add_alarms(alarms);
     add_defective_breaker_alarm(context_.model, state_, alarms);
     add_underfrequency_alarm(context_, now, alarms);
     add_command_alarms(context_, alarms);
@@ -439,6 +440,7 @@ std::shared_ptr<const ControllerView> Controller::take_view(Duration monotonic) 
                             view_.field->has_silent_node();
   view_.accounts = context_.accounts;
   view_.upgrade = context_.upgrade;
+  view_.relief_proposal = makeup_planner_.get_proposal();
   view_.alarms = alarm_manager_.get_alarms();
   view_.grid_snapshot = scheduler_.get_latest_snapshot();
   return std::make_shared<const ControllerView>(view_);

@@ -209,9 +209,6 @@ Controller::Verdict Controller::handle_heartbeat(NodeId sender, const Heartbeat&
     telemetry_.set_degraded(sender.index,
                             health.has_alarm(FieldAlarm::degraded) &&
                                 registry_.has_usable_field_table(std::min(now, heartbeat.sent_at)));
-    if (health.has_alarm(FieldAlarm::overfrequency_reclose)) {
-      telemetry_.record_reclose_alarm(sender.index, now);
-    }
   }
   return std::nullopt;
 }

@@ -146,6 +146,8 @@ struct ControllerView {
   /// From OpeningEstimator::list_openings. Never null.
   std::shared_ptr<const std::vector<Opening>> openings =
       std::make_shared<const std::vector<Opening>>();
+  /// Null unless an overload needs the operator.
+  std::shared_ptr<const ReliefProposal> relief_proposal;
 };
 
 }  // namespace ras

@@ -100,9 +100,8 @@ bool may_send(const GridModel& model, const GridModel& sender_model, NodeId send
                              }) &&
          std::ranges::all_of(confirmation.trips, [&](const TripRecord& trip) {
            return owns_point(model, sender, {PointKind::feeder, trip.feeder}) &&
-                  trip.cause <= TripCause::frequency_loop &&
-                  trip.outcome <= TripOutcome::breaker_failed && std::isfinite(trip.load_mw) &&
-                  trip.earlier_position <= EarlierPosition::open &&
+                  trip.cause <= TripCause::relief && trip.outcome <= TripOutcome::breaker_failed &&
+                  std::isfinite(trip.load_mw) && trip.earlier_position <= EarlierPosition::open &&
                   trip.evidence <= TripEvidence::pickup;
          });
 }

@@ -100,54 +100,53 @@ TEST_F(ExcuseTest, LoadStepExcusesAMakeupAboveTheEntryOnlyUntilItIsMeasured) {
   EXPECT_THAT(list_violated_promises(), ElementsAre("P5"));
 }
 
-TEST_F(ExcuseTest, RecloseExcusesOnlyTheMakeupThatFollowsAnOverload) {
+TEST_F(ExcuseTest, NeitherAnOverloadNorARecloseExcusesAMakeup) {
   tables_["7"]["details"]["feeder_kw"][5] = 0;
-  add_trip(2000, 5, "", {{"event_id", nullptr}, {"cause", "manual"}});
-  add_step(4000, "close_by_hand");
-  add_recorded_trip(5700, 4, {{"cause", "makeup"}, {"load_mw", 2}});
-  add_recorded_trip(7000, 2, {{"cause", "makeup"}, {"load_mw", 15}});
-  add_recorded_trip(7000, 5, {{"cause", "makeup"}, {"load_mw", 10}});
-  for (const int time_us : {5'600'000, 6'900'000}) {
-    change_records("frequency", {{"time_us", time_us}}, {{"max_loading_percent", 105}});
-    list_violated_promises();
-    EXPECT_EQ(summary_["rules"]["P5 upper bound"]["violated"], time_us == 5'600'000 ? 1 : 0);
-  }
-}
-
-TEST_F(ExcuseTest, RecloseIsJudgedByTheTableOfTheLossThatTheMakeupNames) {
   add_trip(2000, 5, "", {{"event_id", nullptr}, {"cause", "manual"}});
   add_step(4000, "close_by_hand");
   add_makeup(7000, {2, 4, 5}, 9);
   change_records("frequency", json::object(), {{"max_loading_percent", 105}});
-  add_version(6800, 8, "bb");
-  add_record("detections", 7500, {{"event_id", "2-1"}, {"contingency", 2}});
-  EXPECT_EQ(count_violations("P5 upper bound"), 1);
-  tables_["7"]["details"]["feeder_kw"][5] = 0;
-  EXPECT_EQ(count_violations("P5 upper bound"), 0);
+  for (const auto* const rule : {"P5 upper bound", "P5 make-up bound", "P8 needed make-up"}) {
+    EXPECT_EQ(count_violations(rule), 1) << rule;
+  }
 }
 
-TEST_F(ExcuseTest, LaterLossExcusesAMakeupOnlyWhileItIsUnreportedAndItsElementIsOut) {
-  const auto list_counts = [&] {
-    return std::vector{count_violations("P5 upper bound"), count_violations("P5 make-up bound"),
-                       count_violations("P8 needed make-up")};
-  };
+TEST_F(ExcuseTest, UnreportedLaterLossExcusesNoMakeup) {
   add_step(6000, "close_by_hand");
   add_version(7000, 8, "bb");
   add_record("detections", 8100, {{"event_id", "0-2"}, {"contingency", 0}});
   add_makeup(8700, {0, 4}, 15);
-  EXPECT_THAT(list_counts(), ElementsAre(0, 0, 0));
-  const auto excused_records = records_;
-  for (const json& change : {json{{"time_us", 8'800'000}}, json{{"reported_ids", {"0-2"}}}}) {
-    change_records("detections", {{"event_id", "0-2"}}, change);
-    EXPECT_THAT(list_counts(), ElementsAre(1, 1, 1)) << change;
-    records_ = excused_records;
+  for (const auto* const rule : {"P5 upper bound", "P5 make-up bound", "P8 needed make-up"}) {
+    EXPECT_EQ(count_violations(rule), 1) << rule;
   }
-  add_step(8200, "close_by_hand");
-  EXPECT_THAT(list_counts(), ElementsAre(1, 1, 1));
-  records_ = excused_records;
-  // The unreported loss's entry is 20 MW.
-  add_makeup(8700, {5}, 15);
-  EXPECT_THAT(list_counts(), ElementsAre(1, 1, 0));
+}
+
+TEST_F(ExcuseTest, ReplacementThatNamesNoEventIsJudgedByTheLatestLoss) {
+  add_trip(5700, 4, "", {{"event_id", nullptr}, {"cause", "makeup"}});
+  EXPECT_EQ(count_violations("P8 needed make-up"), 1);
+  EXPECT_EQ(count_violations("P7 complete history"), 1);
+  cut_off_from_detectors(3);
+  EXPECT_EQ(count_violations("P8 needed make-up"), 0);
+  add_trip(3000, 5, "", {{"event_id", nullptr}, {"cause", "makeup"}});
+  EXPECT_EQ(count_violations("P8 real cause"), 1);
+}
+
+// At the table's 20 MW, contingency 1 would select feeder 3, of 40 MW.
+TEST_F(ExcuseTest, ReliefNeedsAnOverloadAndStaysWithinTheWholeEntry) {
+  tables_["7"]["common"]["contingencies"][1].update(
+      {{"power_kw", 20'000}, {"min_power_kw", 19'000}});
+  tables_["7"]["details"]["feeder_kw"][3] = 40'000;
+  records_["episodes"][0]["event_powers_kw"] = {25'000, 4000};
+  erase_records("breakers", {{"event_id", "1-1"}});
+  const json relief{{"event_id", nullptr}, {"cause", "relief"}};
+  add_trip(6500, 3, "", relief);
+  change_records("breakers", {{"cause", "relief"}}, {{"load_mw", 40}});
+  EXPECT_EQ(count_violations("P8 needed relief"), 1);
+  change_records("frequency", json::object(), {{"max_loading_percent", 110}});
+  EXPECT_EQ(count_violations("P8 needed relief"), 0);
+  EXPECT_EQ(count_violations("P5 relief bound"), 0);
+  add_trip(8500, 4, "", relief);
+  EXPECT_EQ(count_violations("P5 relief bound"), 1);
 }
 
 // Feeder 0 is selected only if contingency 0 is the first.
@@ -155,45 +154,11 @@ TEST_F(ExcuseTest, OrderDependentFeederExcusesAMakeupOnlyIfItStayedClosed) {
   set_empty_budget("7", 1);
   records_["detections"][1]["time_us"] = 5'005'000;
   records_["breakers"].clear();
-  add_makeup(5700, {1, 3, 4, 5}, 10);
+  add_makeup(5700, {1, 3, 4}, 10);
   EXPECT_EQ(count_violations("P5 upper bound"), 0);
   add_underfrequency_trip(6000, 0, 20);
   EXPECT_EQ(count_violations("P5 upper bound"), 1);
   records_["breakers"].back()["time_us"] = 4'000'000;
-  EXPECT_EQ(count_violations("P5 upper bound"), 1);
-}
-
-// Each version withholds feeder 3, of 40 MW, for a loss of its own.
-TEST_F(ExcuseTest, AuditAcceptsTheReliefThatTwoVersionsWithholdFromOneFeeder) {
-  add_version(6000, 8, "bb");
-  tables_["8"]["zones"][1]["constraints"][1]["feeders"][0] = {{"feeder", 3}, {"threshold", 0}};
-  for (const auto& [version, assured_count] : {std::pair{"7", 1}, {"8", 0}}) {
-    set_empty_budget(version, assured_count);
-    tables_[version]["details"]["feeder_kw"][3] = 40'000;
-  }
-  erase_records("breakers", {{"event_id", "1-1"}});
-  add_record("detections", 7000, {{"event_id", "2-1"}, {"contingency", 2}});
-  add_makeup(6500, {1, 4}, 20);
-  add_makeup(8000, {2, 5}, 20, "2-1");
-  EXPECT_EQ(count_violations("P5 upper bound"), 1);
-  change_records("frequency", json::object(), {{"max_loading_percent", 110}});
-  EXPECT_EQ(count_violations("P5 upper bound"), 0);
-  add_makeup(8500, {1, 3}, 20);
-  EXPECT_EQ(count_violations("P5 upper bound"), 1);
-}
-
-// At the table's 20 MW, contingency 1 would select feeder 3, of 40 MW.
-TEST_F(ExcuseTest, AuditAcceptsTheReliefOfASmallerLoss) {
-  tables_["7"]["common"]["contingencies"][1].update(
-      {{"power_kw", 20'000}, {"min_power_kw", 19'000}});
-  tables_["7"]["details"]["feeder_kw"][3] = 40'000;
-  records_["episodes"][0]["event_powers_kw"] = {25'000, 4000};
-  erase_records("breakers", {{"event_id", "1-1"}});
-  add_makeup(6500, {4, 5}, 20);
-  EXPECT_EQ(count_violations("P5 upper bound"), 1);
-  change_records("frequency", json::object(), {{"max_loading_percent", 110}});
-  EXPECT_EQ(count_violations("P5 upper bound"), 0);
-  add_makeup(8500, {1, 3}, 20);
   EXPECT_EQ(count_violations("P5 upper bound"), 1);
 }
 

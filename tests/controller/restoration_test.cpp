@@ -570,6 +570,8 @@ TEST_F(Restorations, FollowerRepeatsACloseOrderThatHasHadNoEffect) {
 }
 
 TEST_F(Restorations, StepThatOverloadsABranchIsHeldAlthoughTheWholeWouldRelieveIt) {
+  // The relief loop would shed for this loss.
+  change_settings([](Settings& settings) { settings.modes.back() = ContingencyMode::disarmed; });
   grid.trip_element(model.contingencies.size() - 1);
   std::size_t branch = 0;
   auto effects_mw = measure_flow_effects_mw(branch);

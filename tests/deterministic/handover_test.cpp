@@ -118,10 +118,12 @@ step = [
                                              next_contingencies));
 }
 
-TEST(Handover, LinesGetTheReliefThatTheLocalDefaultDidNotOpen) {
+TEST(Handover, OverloadThatTheLocalDefaultHasLeftIsRelievedOrAlarmed) {
   SimulatedRun run = simulate_handover_from_default("7, 8");
   const double loading_percent = run.records["physics"].at(1).at("max_loading_percent");
-  EXPECT_KNOWN_BUG(loading_percent <= 100);
+  EXPECT_LE(loading_percent, 105);
+  EXPECT_EQ(has_raised_alarm(run, "overload_unrelieved"), loading_percent > 100);
+  EXPECT_EQ(run.findings.rules["P5 relief bound"].violated, 0);
 }
 
 TEST(Handover, TableCountsWhatTheLocalDefaultShedAfterItsSnapshot) {

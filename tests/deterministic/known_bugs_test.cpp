@@ -102,7 +102,7 @@ step = [
 // The table is from before the reclose, and the restarted controllers first see the stages' feeders
 // open. Only the stored trips have their loads.
 TEST(LateEvent, MakeupCountsStagesThatNeitherTheTableNorTheControllersMeasured) {
-  EXPECT_EQ(count_violations("P5 make-up bound", R"(
+  SimulatedRun run = simulate_small_scenario(R"(
 duration_s = 17
 step = [
   {at_s = 1, action = "trip", contingencies = [1, 2]},
@@ -111,8 +111,10 @@ step = [
   {at_s = 10, action = "trip", contingencies = [0]},
   {at_s = 12, action = "restart", nodes = "controllers"},
   {at_s = 13.4, action = "heal"},
-])"),
-            0);
+])");
+  ASSERT_EQ(run.records["episodes"].size(), 2);
+  EXPECT_EQ(run.findings.physical_outcome.shed_mw["makeup"], 0);
+  EXPECT_EQ(run.findings.violations, std::vector<std::string>());
 }
 
 // The zone's feeders are open before the partition and after it. Only the stored trips show that
@@ -131,69 +133,8 @@ step = [
   EXPECT_EQ(run.findings.violations, std::vector<std::string>());
 }
 
-// Two of the first three events never reach the history, so it has other targets for the fourth
-// than the substations. A crew has closed those, and the make-up replaces them.
-TEST(KnownBug, MakeupStaysWithinTheEntryIfTheHistoryLacksAnEarlierEvent) {
-  EXPECT_KNOWN_BUG(count_violations("P5 upper bound", R"(
-duration_s = 12
-seed = 73000255
-step = [
-  {at_s = 2.3, action = "partition", nodes = ["all"], from = ["controllers"], one_way = true},
-  {at_s = 2.33, action = "trip", contingencies = [2, 5, 7], offsets_ms = [0, 3, 37]},
-  {at_s = 2.5, action = "restart", nodes = ["zone:0"], disk = "empty"},
-  {at_s = 4.3, action = "close_by_hand"},
-  {at_s = 5, action = "heal"},
-  {at_s = 5, action = "partition", nodes = ["detector:6", "detector:7"], from = ["controllers"]},
-  {at_s = 5.7, action = "trip", contingencies = [4]},
-])") == 0);
-}
-
-/// The unit returns with its feeders, and trips again while no detector runs. The make-up sheds for
-/// that, in the name of the first event.
-SimulatedRun simulate_unreported_second_loss() {
-  return simulate_small_scenario(R"(
-duration_s = 10
-step = [
-  {at_s = 3.07, action = "trip", contingencies = [1]},
-  {at_s = 4, action = "close_by_hand"},
-  {at_s = 6.4, action = "kill", nodes = "detectors"},
-  {at_s = 6.5, action = "trip", contingencies = [1]},
-])");
-}
-
-TEST(NeededMakeup, AuditAcceptsAMakeupForAnUnreportedSecondLoss) {
-  SimulatedRun run = simulate_unreported_second_loss();
-  for (const auto& command : run.records["breakers"]) {
-    ASSERT_NE(command.value("cause", ""), "underfrequency");
-  }
-  for (const auto* const rule : {"P5 make-up bound", "P5 upper bound", "P8 needed make-up"}) {
-    EXPECT_GT(run.findings.rules[rule].checked, 0) << rule;
-    EXPECT_EQ(run.findings.rules[rule].violated, 0) << rule;
-  }
-}
-
-TEST(KnownBug, MakeupForAnUnreportedSecondLossIsNotStoredUnderTheFirst) {
-  SimulatedRun run = simulate_unreported_second_loss();
-  EXPECT_KNOWN_BUG(run.records["episodes"].at(0).at("makeup_feeders").empty());
-}
-
-// The same, but the report of the second loss arrives after the make-up.
-TEST(NeededMakeup, AuditAcceptsAMakeupForASecondLossThatIsReportedLate) {
-  EXPECT_EQ(count_violations("P5 upper bound", R"(
-duration_s = 14
-step = [
-  {at_s = 3.07, action = "trip", contingencies = [1]},
-  {at_s = 4, action = "close_by_hand"},
-  {at_s = 8.4, action = "partition", nodes = "detectors"},
-  {at_s = 8.5, action = "trip", contingencies = [1]},
-  {at_s = 12, action = "heal"},
-])"),
-            0);
-}
-
-// A make-up may offset load that closed after the table's snapshot. The last event has a later
-// table.
-TEST(NeededMakeup, AuditAcceptsAMakeupForLoadThatClosedBeforeALaterTable) {
+// The last event has a later table.
+TEST(NeededMakeup, LoadThatClosedBeforeALaterTableDoesNotRaiseTheShed) {
   EXPECT_EQ(count_violations("P5 upper bound", R"(
 duration_s = 24
 seed = 16
@@ -228,54 +169,6 @@ step = [
   {at_s = 14.0895, action = "trip", contingencies = [6], mode = "blocked"},
 ])"),
             0);
-}
-
-/// The last loss coincides with a reclose, which leaves an overload. step is one more TOML step.
-SimulatedRun simulate_reclose_overload(std::string_view step) {
-  return simulate_small_scenario(fmt::format(R"(
-duration_s = 20
-seed = 16
-network = {{delay_ms = [80, 80]}}
-step = [
-  {{at_s = 7.9932, action = "trip", contingencies = [0, 2, 8, 5], offsets_ms = [0, 20, 26, 32]}},
-  {{at_s = 13.9, action = "close_by_hand"}},
-  {{at_s = 13.9678, action = "trip", contingencies = [9]}},
-  {}
-])",
-                                             step));
-}
-
-// The lost line's breaker closes for 1 s with no power.
-TEST(OverloadMakeup, BreakerTestDoesNotDelayTheReliefOfAnOverload) {
-  SimulatedRun run =
-      simulate_reclose_overload(R"({at_s = 15.3, action = "test_breaker", contingencies = [9]})");
-  ASSERT_GT(run.findings.rules["P8 needed make-up"].checked, 0);
-  EXPECT_THAT(run.findings.violations, testing::IsEmpty());
-}
-
-TEST(OverloadMakeup, LineThatReturnsAfterItsBreakerTestGetsNoMakeup) {
-  SimulatedRun run = simulate_reclose_overload(R"(
-  {at_s = 14.8, action = "test_breaker", contingencies = [9]},
-  {at_s = 15.4, action = "restore"})");
-  ASSERT_FALSE(run.records["breakers"].empty());
-  for (const auto& command : run.records["breakers"]) {
-    EXPECT_NE(command.value("cause", ""), "makeup");
-  }
-}
-
-// The first run gives the time of the make-up. In the second, a load step ends the overload 500 ms
-// before that.
-TEST(KnownBug, OverloadThatEndsJustBeforeTheOrderGetsNoMakeup) {
-  SimulatedRun run = simulate_reclose_overload("");
-  const auto& commands = run.records["breakers"];
-  const auto makeup = std::ranges::find_if(
-      commands, [](const auto& command) { return command.value("cause", "") == "makeup"; });
-  ASSERT_NE(makeup, commands.end());
-  const double delay_us = makeup->at("time_us").get<double>() -
-                          run.records["detections"].back().at("time_us").get<double>();
-  run = simulate_reclose_overload(fmt::format(
-      R"({{at_s = {}, action = "step_load", percent = -8}})", 13.9678 + delay_us / 1e6 - 0.5));
-  EXPECT_KNOWN_BUG(run.findings.rules["P8 needed make-up"].violated == 0);
 }
 
 }  // namespace

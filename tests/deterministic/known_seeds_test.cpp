@@ -63,20 +63,6 @@ step = [
 network = {loss_percent = 0, loss_burst_ms = 10, duplicate_percent = 5, delay_ms = [80, 80]})"));
 }
 
-TEST(KnownSeed, MakeupAfterACrewClosesALinesReliefStaysWithinTheEntry) {
-  EXPECT_KNOWN_BUG(is_shed_bounded(R"(
-duration_s = 18
-seed = 26026
-step = [
-  {at_s = 0.508611, action = "trip", contingencies = [6], mode = "blocked"},
-  {at_s = 2.408379, action = "pause", nodes = ["zone:0"]},
-  {at_s = 3.608611, action = "close_by_hand"},
-  {at_s = 8.574368, action = "resume", nodes = ["zone:0"]},
-  {at_s = 8.622518, action = "trip", contingencies = [8], mode = "from_end"},
-]
-network = {loss_percent = 1, loss_burst_ms = 0, duplicate_percent = 5, delay_ms = [80, 80]})"));
-}
-
 TEST(KnownSeed, LossesDuringARestorationNeedNoReclose) {
   EXPECT_KNOWN_BUG(is_rule_kept("P9 no reclose", R"(
 grid = {substations = 20, zones = 2, feeders = 100, contingencies = 10}

@@ -39,9 +39,9 @@ TEST_P(FixedSeeds, StayWithinTheirOutcomeLimits) {
   EXPECT_LE(total.episodes.overloaded, limits.max_episodes.overloaded);
   EXPECT_LE(total.excursions.sum_counts(), limits.max_excursion_count);
   EXPECT_LE(total.sum_shed_mw(), limits.max_shed_mw);
-  EXPECT_LE(
-      total.shed_mw["makeup"] + total.shed_mw["underfrequency"] + total.shed_mw["frequency_loop"],
-      limits.max_backup_mw);
+  EXPECT_LE(total.shed_mw["makeup"] + total.shed_mw["relief"] + total.shed_mw["underfrequency"] +
+                total.shed_mw["frequency_loop"],
+            limits.max_backup_mw);
 }
 
 INSTANTIATE_TEST_SUITE_P(

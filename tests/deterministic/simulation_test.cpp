@@ -22,12 +22,6 @@ class RandomSeeds : public testing::TestWithParam<std::tuple<FaultMix, std::uint
 // A regression check on fixed seeds. docs/figures.md gives the rate of violations on new ones.
 TEST_P(RandomSeeds, KeepEveryPromise) {
   SimulatedRun run = simulate_seed(std::get<1>(GetParam()), std::get<0>(GetParam()));
-  // KnownSeed.LossesDuringARestorationNeedNoReclose has this seed's open bug.
-  if (GetParam() == std::tuple{FaultMix::broad, 12U}) {
-    std::erase_if(run.findings.violations, [](const std::string& violation) {
-      return violation.starts_with("P9 no reclose: the 3 events from 0-4 at 116.2");
-    });
-  }
   EXPECT_THAT(run.findings.violations, testing::IsEmpty());
   EXPECT_GT(run.findings.rules["P4 single operation"].checked, 0);
 }

@@ -15,4 +15,10 @@ system = {{controllers = 3, telemetry_per_s = 1000}}
                                                       scenario)));
 }
 
+inline bool has_raised_alarm(SimulatedRun& run, std::string_view name) {
+  return std::ranges::any_of(run.records["alarms"], [&](const auto& alarm) {
+    return alarm.at("alarm") == name && alarm.at("active") == true;
+  });
+}
+
 }  // namespace ras::sim::deterministic

@@ -42,9 +42,6 @@ std::string describe_opening(std::span<const Opening> openings, FeederId feeder)
   if (opening->cause) {
     text += fmt::format(", cause {}", cause_names.at(std::size_t(*opening->cause)));
   }
-  if (opening->closed_by != CloseCause::none) {
-    text += fmt::format(", closed by {}", close_cause_names.at(std::size_t(opening->closed_by)));
-  }
   return text;
 }
 
@@ -136,11 +133,14 @@ void TracePlayer::execute_command(std::istringstream& line) {
     send_sample(*point);
   } else if (command == "link") {
     line >> index >> links_.at(index);
-  } else if (command == "loss") {
+  } else if (command == "loss" || command == "step") {
     line >> index >> value;
-    const EventRecord event{.id = {index, std::uint32_t(state_.get_history().events.size() + 1)},
-                            .detected_at = now_,
-                            .power_kw = std::int32_t(1000 * value)};
+    EventRecord event{.id = {index, std::uint32_t(state_.get_history().events.size() + 1)},
+                      .detected_at = now_,
+                      .power_kw = std::int32_t(1000 * value)};
+    if (command == "step" && line >> value) {
+      event.remaining_kw = std::int32_t(1000 * value);
+    }
     losses_.try_emplace(index, event);
     edit_state([&](SnapshotContent& content) {
       content.history.insert_event(std::make_shared<const StoredEvent>(StoredEvent{event}));
@@ -169,9 +169,6 @@ void TracePlayer::execute_command(std::istringstream& line) {
   } else if (command == "record_close") {
     line >> index;
     edit_state([&](SnapshotContent& content) { content.ledger.record_closed(index, now_); });
-  } else if (command == "reclose_alarm") {
-    line >> index;
-    telemetry_.record_reclose_alarm(index, now_);
   } else if (command == "watch") {
     line >> word >> index;
     watches_.push_back({word, index});
@@ -192,12 +189,8 @@ std::string TracePlayer::describe_answer(const Watch& watch) {
     return std::string(element_state_names.at(std::size_t(states.at(watch.index))));
   }
   if (watch.kind == "loss") {
-    const LossEstimate loss = estimator_.elements.estimate_loss(losses_.at(watch.index), now_);
-    return fmt::format("{}{}{}", element_state_names.at(std::size_t(loss.state)),
-                       loss.carries_power() && loss.output_mw > 0
-                           ? fmt::format(" at {:.0f} MW", loss.output_mw)
-                           : "",
-                       loss.has_telemetry_gap ? ", with a gap" : "");
+    const ElementState state = estimator_.elements.estimate_loss(losses_.at(watch.index), now_);
+    return std::string(element_state_names.at(std::size_t(state)));
   }
   if (watch.kind == "opening") {
     return describe_opening(estimator_.openings.list_openings(now_), watch.index);
@@ -206,13 +199,6 @@ std::string TracePlayer::describe_answer(const Watch& watch) {
     return describe_opening(
         estimator_.openings.list_uncommanded_openings(sheds, details, start_time, now_),
         watch.index);
-  }
-  if (!losses_.empty()) {
-    const auto& [contingency, event] = *losses_.begin();
-    const LossEstimate loss = estimator_.elements.estimate_loss(event, now_);
-    shed_.has_lost_supply = contingency == 0;
-    shed_.has_telemetry_gap = loss.has_telemetry_gap;
-    shed_.outage_measured_at = loss.outage_measured_at;
   }
   return describe_opening(estimator_.openings.estimate_shed(shed_, sheds, details, now_),
                           watch.index);

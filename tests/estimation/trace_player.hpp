@@ -5,11 +5,11 @@
 //     set KIND INDEX open|closed|invalid VALUE  changes a point, which is reported at once
 //     link SUBSTATION up|down|replay|slow       slow reports all of its points once a second
 //     loss CONTINGENCY MW                       stores an event
+//     step CONTINGENCY MW REMAINING_MW          stores a partial loss
 //     command FEEDER                            adds a command to the shed of the first loss
 //     confirm FEEDER tripped|failed MW [stage]  delivers a substation's record
 //     commit FEEDER                             stores that record
 //     record_close FEEDER                       stores the feeder's close in the ledger
-//     reclose_alarm SUBSTATION                  delivers an over-frequency reclose alarm
 //     watch KIND INDEX                          node, loss, element, command, opening, uncommanded
 //     end
 //

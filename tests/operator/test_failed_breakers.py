@@ -20,6 +20,10 @@ def test_failed_breakers_are_not_armed_until_an_operator_clears_them(cluster):
         lambda: [item["feeder"] for item in cluster.read_rasctl("breakers", "list")] == jammed
     )
     wait_until(lambda: cluster.list_operations(cause="makeup"))
+    wait_until(lambda: any(item["tripped_mw"] for item in cluster.read_rasctl("loop-actions")))
+    action = cluster.read_api("/loop-actions")["items"][-1]
+    assert (action["action_id"], action["cause"]) == (1, "makeup")
+    assert action["failed_feeders"] and set(action["failed_feeders"]) <= set(jammed)
     wait_until(lambda: not cluster.read_api("/status")["is_episode_open"])
     cluster.restore_grid()
 

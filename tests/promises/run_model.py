@@ -128,14 +128,28 @@ class Run:
         self.steps = sort_by_time("steps")
         self.alarms = sort_by_time("alarms")
         self.reports = group_records(sort_by_time("reports"), "controller", "feeder")
-        self.commands = group_records(sort_by_time("breakers"), "feeder")
-        self.trips = [record for record in sort_by_time("breakers") if record["command"] == "trip"]
+        commands = [self.attribute_command(record) for record in sort_by_time("breakers")]
+        self.commands = group_records(commands, "feeder")
+        self.trips = [record for record in commands if record["command"] == "trip"]
         self.tables = {name: Table(document) for name, document in files["tables"].items()}
         self.episodes = [
             Episode(self, record)
             for record in files["episodes"]
             if set(record["event_ids"]) <= set(self.detections)
         ]
+
+    def attribute_command(self, command):
+        """A loop's trip names no event, and is judged as a make-up of its version's latest one."""
+        if command.get("cause") not in ("makeup", "relief") or command["event_id"] is not None:
+            return command
+        event_ids = [
+            event_id
+            for episode in self.files["episodes"]
+            if episode["version"] == command["version"]
+            for event_id in episode["event_ids"][episode.get("carried_event_count", 0) :]
+            if self.detections.get(event_id, command)["time_us"] < command["time_us"]
+        ]
+        return command | {"cause": "makeup", "event_id": event_ids[-1]} if event_ids else command
 
     def is_open(self, feeder, time_us):
         operations = [c for c in self.commands[feeder] if c["operated"] and c["time_us"] <= time_us]

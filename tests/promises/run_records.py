@@ -105,7 +105,9 @@ SCHEMAS = {
 TRIP_SCHEMA = {
     "event_id": allow_null(is_text),  # null for an under-frequency trip
     "version": is_index,
-    "cause": allow_values("table", "default", "makeup", "underfrequency", "frequency_loop"),
+    "cause": allow_values(
+        "table", "default", "makeup", "underfrequency", "frequency_loop", "relief"
+    ),
 }
 SUMMARY_SCHEMA = {
     "passed": is_boolean,

@@ -7,7 +7,7 @@ import numpy
 from field_equipment import CAUSE_MEMBER, MEMBERS_PER_COMMAND
 from upgrade_grid import SwitchingEquipment
 
-CAUSES = ["table", "default", "makeup", "underfrequency", "manual", "frequency_loop"]
+CAUSES = ["table", "default", "makeup", "underfrequency", "manual", "frequency_loop", "relief"]
 
 
 class ModelPlant(SwitchingEquipment):

@@ -95,7 +95,8 @@ void add_assignment(Session& session, const std::string& assignment, Json& patch
     throw InputError("{} is assigned twice", field);
   }
   if (dot == equals) {
-    patch[field] = parse_value(value);
+    const auto flag = field == "allows_relief_beyond_entry" ? parse_flag(value) : std::nullopt;
+    patch[field] = flag ? Json(*flag) : parse_value(value);
     return;
   }
   const std::string element = assignment.substr(dot + 1, equals - dot - 1);

@@ -391,7 +391,8 @@ void TelemetryStore::store_sample(const PointSample& sample, bool is_from_ems, T
     for (TimePoint* const time :
          {&record.value_at, &record.position_at, &record.closed_at, &record.opened_at,
           &record.reclosed_at, &record.measured_at, &record.changed_at, &record.stepped_at,
-          &record.suspect_since, &record.open_value_changed_at, &record.open_value_fell_at}) {
+          &record.powered_at, &record.suspect_since, &record.open_value_changed_at,
+          &record.open_value_fell_at}) {
       *time = std::max(TimePoint(), *time - step);
     }
   }
@@ -474,6 +475,9 @@ void TelemetryStore::store_sample(const PointSample& sample, bool is_from_ems, T
     }
     record.value = value;
     record.value_at = sample.measured_at;
+    if (std::abs(value) > record.scale / 10) {
+      record.powered_at = sample.measured_at;
+    }
     record.fault.reset();
   }
 }

@@ -24,6 +24,8 @@ struct PointRecord {
   TimePoint reclosed_at{};
   /// Absent if the last value before that opening was not to be trusted.
   std::optional<float> value_before_opening;
+  /// When a believed value last exceeded a tenth of scale; the epoch if none has.
+  TimePoint powered_at{};
   /// When the latest sample was received, whatever its quality; the epoch if none was.
   TimePoint received_at{};
   /// Of that sample; see base/doubtful_position.hpp.
@@ -101,14 +103,6 @@ class TelemetryStore {
   void advance_switching_times(Duration step);
   /// From the substation's heartbeat.
   void set_degraded(SubstationId substation, bool is_degraded);
-  /// Call for each heartbeat that has FieldAlarm::overfrequency_reclose.
-  void record_reclose_alarm(SubstationId substation, TimePoint now) {
-    reclose_alarm_times_[substation] = now;
-  }
-  /// By substation: the time of the latest such heartbeat.
-  const std::map<SubstationId, TimePoint>& get_reclose_alarm_times() const {
-    return reclose_alarm_times_;
-  }
   void set_equipment_state(SubstationId substation, EquipmentState state) {
     equipment_states_.at(substation) = state;
   }
@@ -146,7 +140,6 @@ class TelemetryStore {
   std::vector<TimePoint> updated_at_;
   std::vector<TimePoint> resumed_at_;
   std::vector<bool> is_degraded_;
-  std::map<SubstationId, TimePoint> reclose_alarm_times_;
   std::vector<EquipmentState> equipment_states_;
   TimePoint switched_at_{};
   /// When a branch end that reads closed last lost its power, or was first heard without any.

@@ -12,7 +12,7 @@
 namespace ras {
 namespace {
 
-/// Make-up may load a branch up to this fraction of its rating, or as far as the entry does.
+/// Make-up may load a branch up to this fraction of its rating, or to its planned flow.
 constexpr double allowed_loading = 0.99;
 /// A branch above this fraction of its rating is taken to be one that the entry was sized for.
 constexpr double binding_loading = 0.9;
@@ -35,11 +35,16 @@ class MakeupSearch {
     });
     for (std::size_t branch = 0; branch < flows_mw_.size(); ++branch) {
       const bool is_in_main_island = power_flow_.get_island(model.branches[branch].from_bus) == 0;
-      const double rating_mw = is_in_main_island ? model.branches[branch].emergency_rating_mw : 0;
+      double rating_mw = is_in_main_island ? model.branches[branch].emergency_rating_mw : 0;
+      if (!target.measured_flows_mw.empty() && std::isnan(target.measured_flows_mw[branch])) {
+        rating_mw = 0;
+      } else if (!target.measured_flows_mw.empty()) {
+        flows_mw_[branch] = std::copysign(target.measured_flows_mw[branch], flows_mw_[branch]);
+      }
       const double flow_mw = std::abs(flows_mw_[branch]);
       const double allowance_mw =
           std::max({std::abs(target.planned_flows_mw[branch]), allowed_loading * rating_mw,
-                    flow_mw <= rating_mw && !target.has_relief_started ? flow_mw : 0});
+                    flow_mw <= rating_mw ? flow_mw : 0});
       allowances_mw_.push_back(rating_mw > 0 ? allowance_mw : HUGE_VAL);
     }
   }
@@ -132,7 +137,7 @@ class MakeupSearch {
     return flows_mw;
   }
 
-  /// The binding branch whose loading is furthest above that with the whole entry shed.
+  /// The binding branch whose loading is furthest above its planned one.
   std::optional<std::uint32_t> find_most_affected_branch() const {
     std::optional<std::uint32_t> most_affected;
     double max_increase = 0;
@@ -235,12 +240,19 @@ std::vector<FeederId> select_by_priority(std::span<const double> feeder_mw,
 }
 
 MakeupSelection select_makeup(const GridModel& model, const OperatingPoint& point,
-                              std::vector<FeederId> candidates, const MakeupTarget& target) {
+                              std::vector<FeederId> candidates, const MakeupTarget& target,
+                              std::span<const FeederId> last_resorts) {
+  if (!last_resorts.empty()) {
+    if (auto selection = select_makeup(model, point, candidates, target); selection.is_sufficient) {
+      return selection;
+    }
+    candidates.insert(candidates.end(), last_resorts.begin(), last_resorts.end());
+  }
   MakeupSearch search(model, point, candidates, target);
   const double max_relief_mw =
       target.relief_bound.compute_max_mw(target.contingencies, search.compute_max_overload_mw());
   MakeupSelection selection = search.select_feeders();
-  const double committed_mw = std::max(0.0, target.missing_mw) + target.withheld_mw;
+  const double committed_mw = std::max(0.0, target.missing_mw) + target.entry_mw;
   if (search.get_selected_mw() <= committed_mw + target.tolerance_mw + max_relief_mw) {
     return selection;
   }

@@ -22,7 +22,8 @@ std::vector<FeederId> select_by_priority(std::span<const double> feeder_mw,
                                          std::vector<FeederId> candidates, double amount_mw);
 
 struct MakeupTarget {
-  /// The flows with the whole entry shed. No branch is relieved further than that.
+  /// No branch is relieved further than this. For a line, the amount goes where a flow is furthest
+  /// above it.
   std::vector<double> planned_flows_mw;
   /// The committed amount minus what has been shed, and the error that is accepted.
   double missing_mw = 0;
@@ -32,13 +33,14 @@ struct MakeupTarget {
   bool has_lost_supply = false;
   /// A feeder relieves a branch if it does so by at least this fraction of its load.
   double min_relief = 0;
-  /// Relief starts only above a rating, and once started it continues to a margin below.
-  bool has_relief_started = false;
-  /// Relief that a storm has withheld. Its table has applied the ReliefBound to each part of it.
-  double withheld_mw = 0;
-  /// Bounds the load beyond missing_mw and withheld_mw. The contingencies are the episode's.
+  /// What a table's entry has left. That table has applied the ReliefBound to each part of it.
+  double entry_mw = 0;
+  /// Bounds the load beyond missing_mw and entry_mw.
   ReliefBound relief_bound;
   std::vector<ContingencyId> contingencies;
+  /// If not empty, the measured magnitudes, which replace the computed ones. A branch with NaN is
+  /// not relieved.
+  std::vector<double> measured_flows_mw;
 };
 
 struct MakeupSelection {
@@ -48,8 +50,9 @@ struct MakeupSelection {
   bool is_sufficient = true;
 };
 
-/// candidates are in priority order.
+/// candidates are in priority order. last_resorts join them only if they do not suffice.
 MakeupSelection select_makeup(const GridModel& model, const OperatingPoint& point,
-                              std::vector<FeederId> candidates, const MakeupTarget& target);
+                              std::vector<FeederId> candidates, const MakeupTarget& target,
+                              std::span<const FeederId> last_resorts = {});
 
 }  // namespace ras

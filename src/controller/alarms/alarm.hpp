@@ -47,6 +47,7 @@ inline constexpr std::string_view breaker_defective = "breaker_defective";
 inline constexpr std::string_view ems_lost = "ems_lost";
 inline constexpr std::string_view ems_degraded = "ems_degraded";
 inline constexpr std::string_view frequency_loop_shed = "frequency_loop_shed";
+inline constexpr std::string_view overload_unrelieved = "overload_unrelieved";
 /// The order gives the IEC 104 addresses: append only.
 inline constexpr std::array all = {
     no_quorum,           recovering,         peer_lost,          disk_failure,
@@ -57,7 +58,8 @@ inline constexpr std::array all = {
     relief_withheld,     command_failed,     event_path_lost,    event_path_degraded,
     underfrequency_shed, model_outdated,     meter_imbalance,    computation_failed,
     default_outdated,    history_full,       upgrade_pending,    release_outdated,
-    breaker_defective,   ems_lost,           ems_degraded,       frequency_loop_shed};
+    breaker_defective,   ems_lost,           ems_degraded,       frequency_loop_shed,
+    overload_unrelieved};
 }  // namespace alarm_names
 
 struct Alarm {

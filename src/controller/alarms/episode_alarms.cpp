@@ -7,7 +7,7 @@
 #include "controller/state/feeder_set.hpp"
 #include "controller/state/model_history.hpp"
 #include "controller/state/prefix_entry.hpp"
-#include "controller/tracking/event_summary.hpp"
+#include "controller/tracking/loop_action_summary.hpp"
 #include "scheme/protocol/episode_entry.hpp"
 #include "scheme/protocol/timing.hpp"
 
@@ -57,11 +57,11 @@ bool has_missed_event(std::span<const EventPointer> previous, const StoredEvent&
 std::vector<Alarm> review_episode(const ControllerContext& context,
                                   std::span<const EventPointer> previous_episode,
                                   std::span<const EventPointer> episode, TimePoint now) {
-  const EpisodeSummary summary = summarize_episode(episode);
+  const EpisodeSummary summary = summarize_with_replacements(context.get_history(), episode);
   const std::string subject = to_string(summary.events.front().id);
   std::vector<Alarm> alarms;
   std::set<Version> versions;
-  std::set<FeederId> failed;
+  std::set<FeederId> failed(summary.failed_replacements.begin(), summary.failed_replacements.end());
   bool has_default_makeup = false;
   for (const EventPointer& event : episode) {
     if (!event->entry.is_known) {
@@ -216,6 +216,9 @@ void EpisodeAlarms::add_alarms(const ControllerContext& context, const EventRegi
     }
   };
   auto previous = std::exchange(findings_, {});
+  // A replacement's trips are no part of its episode.
+  const auto& other_trips = context.get_history().other_trips;
+  const bool has_new_trips = std::exchange(reviewed_trips_, other_trips) != other_trips;
   auto previous_entries = std::exchange(entry_findings_, {});
   const auto episodes = context.get_history().get_episodes(reviewed_episode_count);
   for (std::span<const EventPointer> latest; const auto& episode : episodes) {
@@ -233,9 +236,11 @@ void EpisodeAlarms::add_alarms(const ControllerContext& context, const EventRegi
       continue;
     }
     const auto cached = previous.find(episode);
-    findings_[episode] = cached != previous.end()
-                             ? std::move(cached->second)
-                             : review_episode(context, previous_episode, episode, now);
+    findings_[episode] =
+        cached != previous.end() &&
+                (!has_new_trips || list_replacements(context.get_history(), episode).empty())
+            ? std::move(cached->second)
+            : review_episode(context, previous_episode, episode, now);
     add_latched(findings_[episode]);
 
     const EntryKey key(episode.back()->record.id, episode.size());

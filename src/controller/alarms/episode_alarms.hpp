@@ -25,6 +25,7 @@ class EpisodeAlarms {
 
   /// The findings for each episode, kept until one of its records is replaced.
   std::map<std::vector<EventPointer>, std::vector<Alarm>> findings_;
+  std::shared_ptr<const std::vector<TripRecord>> reviewed_trips_;
   /// The findings of each episode's power flow, which a confirmation does not change.
   std::map<EntryKey, std::vector<Alarm>> entry_findings_;
   std::optional<EntryKey> reviewed_entry_;

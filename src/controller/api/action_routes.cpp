@@ -115,8 +115,15 @@ ShedManually read_manual_shed(const Context& context, const Request& request) {
   if (!load_mw.is_number() || load_mw.get<double>() <= 0) {
     throw InputError("load_mw is {:.40}, but must be a positive number", load_mw.dump());
   }
-  return {load_mw, find_zone_member(context, request),
-          read_feeder_set(context, request, "feeders", context.grid.feeders.size())};
+  const Json is_relief = request.body.value("is_relief", Json(false));
+  ShedManually shed{load_mw, find_zone_member(context, request),
+                    read_feeder_set(context, request, "feeders", context.grid.feeders.size()),
+                    is_relief == true};
+  if (!is_relief.is_boolean() || (shed.is_relief && shed.feeders.empty())) {
+    throw InputError("is_relief is {:.40}, but must be false, or true with feeders",
+                     is_relief.dump());
+  }
+  return shed;
 }
 
 /// The latest table's snapshot, less the feeders that have since become unavailable to an order.
@@ -231,7 +238,7 @@ Reply preview_manual_shed(Context& context, const Request& request) {
 }
 
 Reply shed_manually(Context& context, const Request& request) {
-  request.check_members({"load_mw", "zone", "feeders", "comment"});
+  request.check_members({"load_mw", "zone", "feeders", "is_relief", "comment"});
   const Duration deadline = read_monotonic_clock() + outcome_timeout;
   const CommandResult result =
       execute_command(context, request, read_manual_shed(context, request));

@@ -7,6 +7,7 @@
 #include "controller/api/pagination.hpp"
 #include "controller/api/routes.hpp"
 #include "controller/api/statement_documents.hpp"
+#include "controller/tracking/loop_action_summary.hpp"
 
 namespace ras::api {
 namespace {
@@ -48,8 +49,9 @@ Reply list_episodes(Context& /*context*/, const Request& request) {
   for (const Episode& episode : episodes) {
     paginator.add_item(get_sort_key(episode.front()->record), episode);
   }
-  return paginator.make_page(
-      [](const Episode& episode) { return convert_episode(summarize_episode(episode)); });
+  return paginator.make_page([&](const Episode& episode) {
+    return convert_episode(summarize_with_replacements(request.get_history(), episode));
+  });
 }
 
 Reply list_events(Context& /*context*/, const Request& request) {
@@ -73,7 +75,9 @@ Reply get_event(Context& /*context*/, const Request& request) {
   Json document = convert_event(*request.view->history, event);
   const auto episode = request.view->history->find_episode(event.record.id);
   const bool has_episode = !episode.empty() && !event.record.id.is_test;
-  document["episode"] = has_episode ? convert_episode(summarize_episode(episode)) : Json();
+  document["episode"] =
+      has_episode ? convert_episode(summarize_with_replacements(*request.view->history, episode))
+                  : Json();
   document["openings"] = convert_openings(*request.view->history, episode);
   return document;
 }

@@ -55,6 +55,10 @@ Json convert_alarm(const GridModel& grid, const Alarm& alarm);
 Reply get_alarms(Context& context, const Request& request);
 Reply acknowledge_alarm(Context& context, const Request& request);
 
+// loop_routes.cpp
+Reply list_loop_actions(Context& context, const Request& request);
+Reply get_relief_proposal(Context& context, const Request& request);
+
 // breaker_routes.cpp
 Reply list_breaker_failures(Context& context, const Request& request);
 Reply clear_breaker_failures(Context& context, const Request& request);

@@ -1,15 +1,12 @@
 #include "controller/backup_shed/makeup_planner.hpp"
 
+#include <fmt/format.h>
+
 #include <ranges>
 
-#include "arming/optimization/makeup.hpp"
-#include "controller/backup_shed/makeup_delay.hpp"
-#include "controller/backup_shed/shed_account.hpp"
+#include "controller/alarms/alarm_conditions.hpp"
 #include "controller/backup_shed/shed_state.hpp"
 #include "controller/estimation/state_estimator.hpp"
-#include "controller/state/feeder_set.hpp"
-#include "controller/state/prefix_entry.hpp"
-#include "scheme/protocol/handover.hpp"
 
 namespace ras {
 namespace {
@@ -18,6 +15,8 @@ constexpr Duration order_life = 1500ms;
 constexpr Duration max_commit_time = 6s;
 /// After a longer pause the evidence of a plan is out of date.
 constexpr Duration max_plan_age = 1s;
+/// A smaller change, as a share of the entry, waits for the next review.
+constexpr double min_shortfall_change = 0.005;
 
 /// The first under-frequency stage that the frequency is still above; 0 if none.
 float find_next_stage_hz(const ControllerContext& context, TimePoint now) {
@@ -32,67 +31,20 @@ float find_next_stage_hz(const ControllerContext& context, TimePoint now) {
   return next_stage_hz;
 }
 
-/// Credits each MW that has opened on no demand's command, or beyond an episode's entry, to one
-/// episode. An operator asks for an amount on top of whatever else opens.
-void count_uncommanded_shed(const ControllerContext& context, std::span<const ShedDemand> demands,
-                            MakeupInputs& inputs, TimePoint now) {
-  auto episodes = inputs.shortfalls | std::views::filter([](const Shortfall& shortfall) {
-                    return !shortfall.demand.action;
-                  });
-  if (episodes.empty()) {
-    return;
-  }
-  inputs.min_frequency_hz = find_next_stage_hz(context, now);
-  std::multimap<TimePoint, double> credits_mw;
-  for (const Opening& opening : context.estimator.openings.list_uncommanded_openings(
-           list_commanded_sheds(demands), *episodes.front().details,
-           episodes.front().demand.started_at, now)) {
-    // A target is counted as shed already, but for its connected load.
-    const auto connected = inputs.connected_mw.find(opening.feeder);
-    const bool is_target = !opening.has_opened() && connected != inputs.connected_mw.end();
-    credits_mw.emplace(opening.opened_at, is_target ? connected->second : opening.removed.upper_mw);
-  }
-  for (const Shortfall& shortfall : episodes) {
-    credits_mw.emplace(shortfall.demand.last_command_at, -shortfall.missing_mw);
-  }
-  for (Shortfall& shortfall : episodes) {
-    for (auto& [time, credit_mw] : credits_mw) {
-      const double share_mw = time < shortfall.demand.table->image.id.snapshot_time
-                                  ? 0
-                                  : std::max(0.0, std::min(credit_mw, shortfall.missing_mw));
-      credit_mw -= share_mw;
-      shortfall.missing_mw -= share_mw;
-      shortfall.uncommanded_mw += share_mw;
-    }
-  }
-}
-
-double sum_reclosed_mw(const ControllerContext& context, const ShedDemand& demand,
-                       const TableDetails& details) {
-  double reclosed_mw = 0;
-  for (FeederId feeder = 0; feeder < context.model.feeders.size(); ++feeder) {
-    const TimePoint reclosed_at = context.estimator.breakers.get_reclose_time(feeder);
-    if (reclosed_at > demand.table->image.id.snapshot_time &&
-        reclosed_at < demand.episode.back()->record.detected_at + timing::event_life &&
-        get_total_mw(details, {&feeder, 1}) == 0) {
-      reclosed_mw += std::max(context.estimator.breakers.get_load_mw(feeder), 0.0F);
-    }
-  }
-  return reclosed_mw;
-}
-
-/// Whether the shortfall needs no plan.
-bool is_settled(const Shortfall& shortfall, bool are_flows_steady) {
-  if (shortfall.demand.action) {
-    return shortfall.missing_mw <= max_shed_error * shortfall.demand.required_mw;
-  }
-  const StoredEvent& latest = *shortfall.demand.episode.back();
-  return !is_short(shortfall) && shortfall.reclosed_mw == 0 &&
-         (is_verified(shortfall) || !are_flows_steady) &&
-         latest.entry.withheld_mw + latest.deferred_mw == 0 && latest.is_makeup_sufficient;
-}
-
 }  // namespace
+
+MakeupPlanner::MakeupPlanner(const ControllerContext& context, const EventRegistry& registry,
+                             DetailsCache& details_cache)
+    : context_(context),
+      registry_(registry),
+      details_cache_(details_cache),
+      infeed_meter_(context),
+      branch_flows_(context.estimator.parameters, context.telemetry) {}
+
+void MakeupPlanner::adopt_model() {
+  infeed_meter_.adopt_model();
+  proposal_.reset();
+}
 
 TimePoint MakeupPlanner::get_latest_order_time() const {
   const std::vector<TripOrder>& orders = context_.state.get_orders().trips;
@@ -100,52 +52,22 @@ TimePoint MakeupPlanner::get_latest_order_time() const {
 }
 
 bool MakeupPlanner::has_pending_order(TimePoint now) const {
-  return (is_computing_ && now < planned_at_ + max_plan_age) ||
+  return (is_computing_ && !is_planning_relief_ && now < planned_at_ + max_plan_age) ||
          (get_latest_order_time() < order_issued_at_ && now >= order_issued_at_ &&
           now < order_expires_at_);
 }
 
-void MakeupPlanner::release_deferred_load(const ShedDemand& demand) const {
-  if (demand.has_deferred_load()) {
-    const StoredEvent& latest = *demand.episode.back();
-    context_.outbox.proposals.emplace_back(
-        CommitMakeup{.order = {.event = latest.record},
-                     .is_sufficient = latest.is_makeup_sufficient,
-                     .previous_order_at = get_latest_order_time()});
-  }
-}
-
-void MakeupPlanner::measure_shortfall(const ShedDemand& demand, std::span<const ShedDemand> demands,
-                                      MakeupInputs& inputs, TimePoint now) {
-  const auto details = details_cache_.get_details(*demand.table);
-  const ShedAccount account = compute_shed_account(context_, demand, demands, *details, now);
-  if (account.is_being_restored) {
-    return release_deferred_load(demand);
-  }
-  const std::vector<FeederId> missed_openings =
-      list_missed_event_openings(context_, registry_, demand, account.failed_feeders);
-  auto shares = infeed_meter_.measure_connected_shares(
-      demand, account.unknown_feeders, !demand.is_relief_only && !demand.has_deferred_load(), now);
-  double missing_mw = demand.required_mw - demand.carried_surplus_mw - account.opened_mw;
-  std::vector<FeederId> failed_feeders;
-  for (const Opening& opening : account.openings) {
-    const FeederId feeder = opening.feeder;
-    if (opening.has_failed() && !std::ranges::binary_search(missed_openings, feeder)) {
-      inputs.connected_mw[feeder] = opening.connected_mw;
-      failed_feeders.push_back(feeder);
-    } else if (!opening.has_opened()) {
-      const double load_mw = get_total_mw(*details, {&feeder, 1});
-      inputs.connected_mw[feeder] = shares[feeder] * load_mw;
-      missing_mw -= (1 - shares[feeder]) * load_mw;
-      if (shares[feeder] == 1) {
-        failed_feeders.push_back(feeder);
-      }
-    }
-  }
-  if (demand.is_relief_only) {
-    missing_mw = std::min(missing_mw, 0.0);
-  }
-  inputs.shortfalls.push_back({demand, details, missing_mw, std::move(failed_feeders)});
+bool MakeupPlanner::has_unexecuted_order(std::optional<TripCause> cause, TimePoint now) const {
+  return std::ranges::any_of(context_.state.get_orders().trips, [&](const TripOrder& order) {
+    return now < order.expires_at && cause.value_or(order.cause) == order.cause &&
+           std::ranges::any_of(order.feeders, [&](FeederId feeder) {
+             const auto trip =
+                 context_.estimator.openings.find_trip_record(feeder, order.issued_at);
+             return context_.estimator.breakers.is_closed(feeder) &&
+                    !context_.estimator.breakers.has_opened_since(feeder, order.issued_at) &&
+                    (!trip || trip->outcome != TripOutcome::breaker_failed);
+           });
+  });
 }
 
 void MakeupPlanner::advance(TimePoint now) {
@@ -156,108 +78,198 @@ void MakeupPlanner::advance(TimePoint now) {
   if (std::exchange(last_proposed_at_, proposed_at) != proposed_at) {
     commit_time_ = now - proposed_at < max_commit_time ? now - proposed_at : 0us;
   }
-  if (!context_.consensus.is_ready_leader || is_computing_ || !checks_.try_acquire(now)) {
+  if (is_computing_ || !checks_.try_acquire(now) || !context_.get_history().find_newest_table()) {
     return;
   }
-  infeed_meter_.start_check();
-  const std::vector<ShedDemand> demands = list_shed_demands(context_, now);
-  MakeupInputs inputs;
-  for (const ShedDemand& demand : demands) {
-    if (now >= demand.ends_at || !demand.table) {
-      release_deferred_load(demand);
-    } else if (now >= demand.started_at + timing::event_life) {
-      measure_shortfall(demand, demands, inputs, now);
-    }
+  if (!check_replacement(now)) {
+    check_relief(now);
   }
-  count_uncommanded_shed(context_, demands, inputs, now);
-  const bool are_flows_steady = context_.estimator.breakers.are_flows_settled(now);
-  for (Shortfall& shortfall : inputs.shortfalls) {
-    // While breakers move, a mix of old and new positions can show an overload that is none.
-    if (are_flows_steady && !shortfall.demand.action && !shortfall.demand.is_relief_only) {
-      shortfall.reclosed_mw = sum_reclosed_mw(context_, shortfall.demand, *shortfall.details);
-    }
-  }
-  std::erase_if(inputs.shortfalls, [&](const Shortfall& shortfall) {
-    return is_settled(shortfall, are_flows_steady);
-  });
-  const bool has_reclose =
-      !inputs.shortfalls.empty() && context_.estimator.breakers.has_unsettled_reclose(now);
-  std::erase_if(inputs.shortfalls, [&](const Shortfall& shortfall) {
-    return (has_reclose && !shortfall.demand.action) ||
-           has_live_overtaking_event(registry_, shortfall.demand, now);
-  });
-  // A committed amount comes before withheld relief.
-  std::ranges::stable_partition(inputs.shortfalls, [](const Shortfall& shortfall) {
-    return shortfall.demand.action || (is_short(shortfall) && shortfall.missing_mw > 0);
-  });
-  double missing_mw = 0;
-  for (const Shortfall& shortfall : inputs.shortfalls) {
-    missing_mw += shortfall.missing_mw;
-  }
-  if (inputs.shortfalls.empty() || (missing_mw == planned_missing_mw_ && !reviews_.is_due(now))) {
-    return;
-  }
-  reviews_.restart(now);
-  planned_missing_mw_ = missing_mw;
-  start_plan(std::move(inputs), now);
 }
 
-void MakeupPlanner::start_plan(MakeupInputs inputs, TimePoint now) {
+bool MakeupPlanner::check_replacement(TimePoint now) {
+  // A follower measures too, so that it has two scans of each silent area if it is elected.
+  Shortfalls shortfalls = find_shortfalls(context_, registry_, details_cache_, infeed_meter_, now);
+  double missing_mw = 0;
+  double noise_mw = 0;
+  for (const Shortfall& shortfall : shortfalls.items) {
+    missing_mw += shortfall.missing_mw;
+    noise_mw += min_shortfall_change * shortfall.demand.required_mw;
+  }
+  if (!context_.consensus.is_ready_leader || shortfalls.items.empty() ||
+      has_unexecuted_order(TripCause::relief, now) ||
+      (std::abs(missing_mw - planned_missing_mw_) <= noise_mw &&
+       !replacement_reviews_.is_due(now))) {
+    return false;
+  }
+  is_planning_relief_ = false;
+  if (start_plan(std::bind(plan_replacement, std::placeholders::_1, std::placeholders::_2,
+                           std::move(shortfalls)),
+                 now)) {
+    replacement_reviews_.restart(now);
+    planned_missing_mw_ = missing_mw;
+  }
+  return true;
+}
+
+void MakeupPlanner::check_relief(TimePoint now) {
+  if (!has_outage(context_, now)) {
+    proposal_.reset();
+    return release_deferred_load(nullptr, now);
+  }
+  branch_flows_.record_scans(now);
+  if (!branch_flows_.has_overload_reading()) {
+    proposal_.reset();
+    return release_deferred_load(nullptr, now - timing::settling_time - timing::telemetry_period);
+  }
+  if (!relief_reviews_.is_due(now) || registry_.has_event_within(timing::event_life, now) ||
+      has_unexecuted_order(std::nullopt, now)) {
+    return;
+  }
+  ReliefNeed need = find_relief_need(context_, details_cache_, infeed_meter_,
+                                     branch_flows_.list_settled_flows_mw(), now);
+  if (need.overloads.empty()) {
+    // One end can read an overload that the other refutes.
+    if (proposal_ && now > proposal_->planned_at + get_max_value_age()) {
+      proposal_.reset();
+    }
+    return release_deferred_load(nullptr, now - relief_window);
+  }
+  release_deferred_load(need.deferring_event, now);
+  if (!context_.consensus.leader) {
+    need.allowance.reset();
+  }
+  is_planning_relief_ = true;
+  if (start_plan(
+          std::bind(plan_relief, std::placeholders::_1, std::placeholders::_2, std::move(need)),
+          now)) {
+    relief_reviews_.restart(now);
+  }
+}
+
+void MakeupPlanner::release_deferred_load(const EventPointer& kept_event,
+                                          TimePoint detected_before) const {
+  for (const EventPointer& event : list_deferring_events(context_.get_history())) {
+    if (event != kept_event && event->get_comparable_time() < detected_before) {
+      CommitMakeup verdict = make_verdict(*event);
+      verdict.deferred_mw = 0;
+      propose_verdict(std::move(verdict), get_latest_order_time());
+    }
+  }
+}
+
+bool MakeupPlanner::start_plan(std::function<LoopPlan(const GridModel&, const PlanInputs&)> plan,
+                               TimePoint now) {
   const bool is_first_plan = now > std::exchange(planned_at_, now) + max_plan_age;
-  inputs.state = take_shed_snapshot(context_, registry_, now);
+  const History& history = context_.get_history();
+  PlanInputs inputs{take_shed_snapshot(context_, registry_, now), history.settings.back(),
+                    details_cache_.get_details(*history.find_newest_table())};
   // A leader that has just resumed measures the frequency by its next check.
   if (is_first_plan && !inputs.state.frequency_trend) {
-    return reviews_.reset();
+    return false;
   }
-  const History& history = context_.get_history();
-  inputs.settings = history.settings.back();
-  planned_revision_ = inputs.settings->revision;
-  inputs.newest_details = details_cache_.get_details(*history.find_newest_table());
   inputs.promised_surplus_mw = inputs.newest_details->safe_surplus_mw;
   if (const TablePointer active = history.find_active_table(now)) {
     inputs.promised_surplus_mw = std::max<double>(
         inputs.promised_surplus_mw, details_cache_.get_details(*active)->safe_surplus_mw);
   }
-  for (Shortfall& shortfall : inputs.shortfalls) {
-    if (!shortfall.demand.action) {
-      shortfall.top_up_feeders =
-          list_next_top_up(registry_.get_log(), shortfall.demand.episode.back()->record.detected_at,
-                           history.find_newest_table()->image.id,
-                           make_table_finder(history, context_.state.get_decoded_tables()));
-    }
-  }
+  planned_revision_ = inputs.settings->revision;
+  previous_order_at_ = get_latest_order_time();
+  min_frequency_hz_ = find_next_stage_hz(context_, now);
   is_computing_ = true;
   context_.outbox.computations.push_back(
-      {ComputationKind::makeup,
-       [&model = context_.model, inputs = std::move(inputs),
-        previous_order_at = get_latest_order_time()](std::size_t /*thread_count*/) {
-         ComputationResult result{ComputationKind::makeup};
-         if (std::optional<CommitMakeup> command = plan_makeup(model, inputs)) {
-           command->previous_order_at = previous_order_at;
-           result.command = std::move(*command);
-         }
-         return result;
+      {ComputationKind::makeup, [&model = context_.model, inputs = std::move(inputs),
+                                 plan = std::move(plan)](std::size_t /*thread_count*/) {
+         return ComputationResult{.kind = ComputationKind::makeup,
+                                  .loop_plan = std::make_shared<LoopPlan>(plan(model, inputs))};
        }});
+  return true;
 }
 
 void MakeupPlanner::handle_result(ComputationResult result, TimePoint now) {
   is_computing_ = false;
-  if (planned_revision_ != context_.get_history().settings.back()->revision) {
-    return reviews_.reset();
+  if (!result.loop_plan) {
+    return;
   }
-  if (result.command && now < planned_at_ + max_plan_age) {
-    TripOrder& order = std::get<CommitMakeup>(*result.command).order;
-    const bool is_commit_time_recent = now < last_proposed_at_ + 2 * max_commit_time;
-    order.issued_at = now;
-    order.expires_at = now + timing::scale_to_network(order_life) +
-                       (is_commit_time_recent ? std::max(commit_time_, 0us) : 0us);
-    if (!order.feeders.empty()) {
-      order_issued_at_ = order.issued_at;
-      order_expires_at_ = order.expires_at;
-    }
-    context_.outbox.proposals.push_back(std::move(*result.command));
-    reviews_.reset();
+  LoopPlan& plan = *result.loop_plan;
+  const bool is_current = planned_revision_ == context_.get_history().settings.back()->revision &&
+                          now < planned_at_ + max_plan_age;
+  if (is_current && is_planning_relief_) {
+    proposal_ = plan.proposal ? std::make_shared<const ReliefProposal>(*plan.proposal) : nullptr;
   }
+  if (!context_.consensus.is_ready_leader) {
+    return;
+  }
+  if (!is_current || !plan.verdicts.empty() || !plan.action.order.feeders.empty()) {
+    (is_planning_relief_ ? relief_reviews_ : replacement_reviews_).reset();
+  }
+  if (is_current) {
+    propose_action(std::move(plan.action), std::move(plan.verdicts), now);
+  }
+}
+
+void MakeupPlanner::propose_verdict(CommitMakeup verdict, TimePoint previous_order_at) const {
+  verdict.previous_order_at = previous_order_at;
+  context_.outbox.proposals.emplace_back(std::move(verdict));
+}
+
+void MakeupPlanner::propose_action(LoopAction action, std::vector<CommitMakeup> verdicts,
+                                   TimePoint now) {
+  for (const CommitMakeup& verdict : verdicts) {
+    propose_verdict(verdict, previous_order_at_);
+  }
+  TripOrder& order = action.order;
+  if (order.feeders.empty()) {
+    return;
+  }
+  const bool is_commit_time_recent = now < last_proposed_at_ + 2 * max_commit_time;
+  order_issued_at_ = order.issued_at = now;
+  order_expires_at_ = order.expires_at =
+      now + timing::scale_to_network(order_life) +
+      (is_commit_time_recent ? std::max(commit_time_, 0us) : 0us);
+  if (order.cause == TripCause::manual) {
+    return propose_verdict({.order = std::move(order)}, previous_order_at_);
+  }
+  order.min_frequency_hz = min_frequency_hz_;
+  const History& history = context_.get_history();
+  if (history.format_level >= FormatLevel::level_1) {
+    context_.outbox.proposals.emplace_back(CommitLoopAction{std::move(action), previous_order_at_});
+    return;
+  }
+  // At level_0 every order is a make-up of an event.
+  const auto episodes = history.get_episodes(1);
+  const EventPointer event = order.replaced_event ? history.find_event(*order.replaced_event)
+                             : episodes.empty()   ? nullptr
+                                                  : episodes.back().back();
+  if (event) {
+    const bool has_verdict =
+        !verdicts.empty() && verdicts.back().order.event->id == event->record.id;
+    CommitMakeup command = has_verdict ? verdicts.back() : make_verdict(*event);
+    command.order = std::move(order);
+    command.order.cause = TripCause::makeup;
+    command.order.event = event->record;
+    command.order.replaced_event.reset();
+    propose_verdict(std::move(command), previous_order_at_);
+  }
+}
+
+void MakeupPlanner::add_alarms(std::vector<Alarm>& alarms) const {
+  if (!proposal_) {
+    return;
+  }
+  std::vector<ElementId> branches;
+  for (const MeasuredOverload& overload : proposal_->overloads) {
+    branches.push_back({ElementKind::branch, overload.branch});
+  }
+  const float max_percent =
+      std::ranges::max(proposal_->overloads, {}, &MeasuredOverload::loading_percent)
+          .loading_percent;
+  add_alarm(alarms, alarm_names::overload_unrelieved, "",
+            fmt::format("{} at up to {:.0f}%; {}", list_first_names(context_.model, branches),
+                        max_percent,
+                        proposal_->feeders.empty()
+                            ? "no available feeder gives relief"
+                            : fmt::format("a shed of {:.0f} MW is proposed", proposal_->load_mw)),
+            branches);
 }
 
 }  // namespace ras

@@ -17,10 +17,6 @@ ShedAccount compute_shed_account(const ControllerContext& context, const ShedDem
                                                 : account.unknown_feeders)
         .push_back(opening.feeder);
   }
-  // After a gap, the first reclose that is seen can precede the news that the element has returned.
-  account.is_being_restored =
-      std::ranges::count(account.openings, CloseCause::restoration, &Opening::closed_by) >
-      (demand.has_telemetry_gap ? 0 : std::ssize(account.opened_feeders) / 2);
   return account;
 }
 

@@ -15,8 +15,6 @@ struct ShedAccount {
   std::vector<FeederId> unknown_feeders;
   /// False contacts included.
   std::vector<FeederId> failed_feeders;
-  /// Someone has closed most of the opened feeders again. A few count as shed, and end nothing.
-  bool is_being_restored = false;
 };
 
 /// others may include the demand itself. details give the load of a feeder that was not measured.

@@ -3,7 +3,6 @@
 #include <ranges>
 #include <set>
 
-#include "controller/backup_shed/shed_state.hpp"
 #include "controller/estimation/state_estimator.hpp"
 #include "controller/state/feeder_set.hpp"
 #include "scheme/protocol/timing.hpp"
@@ -11,10 +10,8 @@
 namespace ras {
 namespace {
 
-/// After an episode's latest event. It spans a change of leader.
+/// After an episode's latest event. It spans a replacement of a replacement.
 constexpr Duration episode_window = 8s;
-/// Withheld relief that is not needed yet stays available until the flows have settled.
-constexpr Duration withheld_window = 90s;
 /// An operator who waits for the result does not expect breakers to open later than this.
 constexpr Duration manual_window = 6s;
 constexpr std::size_t max_episode_count = 128;
@@ -32,15 +29,15 @@ void add_confirmation(const TripRecord& trip, ShedDemand& demand) {
 
 bool is_order_of(const ShedDemand& demand, const TripOrder& order) {
   return demand.action ? order.request_id == demand.action->request_id
-                       : order.event && std::ranges::any_of(demand.episode, [&](const auto& event) {
-                           return event->record.id == order.event->id;
+                       : std::ranges::any_of(demand.episode, [&](const EventPointer& event) {
+                           return event->record.id == order.get_replaced_event();
                          });
 }
 
 void add_commands(const ControllerContext& context, ShedDemand& demand) {
   for (const TripOrder& order : context.state.get_orders().trips) {
     if (is_order_of(demand, order)) {
-      demand.last_command_at = order.issued_at;
+      demand.last_command_at = demand.last_order_at = order.issued_at;
       for (const FeederId feeder : order.feeders) {
         demand.commands[feeder] = {order.issued_at, order.expires_at};
       }
@@ -64,76 +61,19 @@ void add_commands(const ControllerContext& context, ShedDemand& demand) {
       }
     }
   }
-  if (!demand.action) {
-    return;
-  }
-  for (const TripRecord& trip : *context.get_history().other_trips) {
+  const TripCause order_cause = demand.action ? TripCause::manual : TripCause::makeup;
+  const std::vector<TripRecord>& trips = *context.get_history().other_trips;
+  for (const TripRecord& trip : std::ranges::subrange(
+           std::ranges::lower_bound(trips, demand.started_at - timing::trip_deadline, {},
+                                    &TripRecord::commanded_at),
+           trips.end())) {
     const auto command = demand.commands.find(trip.feeder);
-    if (trip.cause == TripCause::manual && command != demand.commands.end() &&
+    if (trip.cause == order_cause && command != demand.commands.end() &&
         trip.commanded_at >= command->second.issued_at - timing::trip_deadline &&
         trip.commanded_at <= command->second.expires_at) {
       add_confirmation(trip, demand);
     }
   }
-}
-
-/// Whether a target of the episode has not opened, and explains a low frequency at measured_at.
-bool has_uncovered_target(const ControllerContext& context, std::span<const EventPointer> episode,
-                          TimePoint measured_at) {
-  // After this time, or after a later episode, the supply can have returned and been lost again.
-  constexpr Duration max_replacement_delay = 30s;
-  if (measured_at > episode.back()->record.detected_at + max_replacement_delay ||
-      std::ranges::any_of(context.get_history().events | std::views::reverse |
-                              std::views::take_while([&](const EventPointer& event) {
-                                return event->get_comparable_time() >
-                                       episode.back()->get_comparable_time();
-                              }),
-                          [](const EventPointer& event) { return !event->record.id.is_test; })) {
-    return false;
-  }
-  const FrequencyModel& frequency = context.model.frequency;
-  const auto has_opened = [&](FeederId feeder) {
-    return context.estimator.breakers.has_opened_since(feeder, episode.front()->record.detected_at);
-  };
-  return !std::ranges::all_of(episode.back()->entry.feeders, has_opened) &&
-         context.telemetry.get_frequency_meter().find_time_below(
-             frequency, frequency.nominal_hz - context.estimator.parameters.min_deficit_drop_hz,
-             measured_at - get_max_report_gap(), measured_at);
-}
-
-/// While a supply runs down its shed is a surplus. The substations can then close a part of it, and
-/// a failed target cannot be replaced yet. In both cases, the make-up follows the run-down.
-bool is_run_down_followed(const ControllerContext& context, std::span<const EventPointer> episode,
-                          const EventRecord& event, const LossEstimate& loss) {
-  const auto is_reclosed = [&](FeederId feeder) {
-    return context.estimator.openings.is_reclosed_on_overfrequency(feeder, event.detected_at);
-  };
-  return loss.run_down && (std::ranges::any_of(episode.back()->entry.feeders, is_reclosed) ||
-                           (loss.run_down->has_fallen &&
-                            has_uncovered_target(context, episode, loss.run_down->measured_at)));
-}
-
-/// Sets what the estimator shows of the episode's elements. Returns whether a run-down is followed.
-bool describe_outage(const ControllerContext& context, ShedDemand& demand, TimePoint now) {
-  bool has_run_down = false;
-  demand.outage_measured_at = no_deadline;
-  for (const EventPointer& event : demand.episode) {
-    const EventRecord& record = event->record;
-    const LossEstimate loss = context.estimator.elements.estimate_loss(record, now);
-    const bool is_followed = is_run_down_followed(context, demand.episode, record, loss);
-    has_run_down |= is_followed;
-    demand.has_lost_supply |=
-        context.model.contingencies[record.id.contingency].kind != ContingencyKind::line ||
-        is_radial_supply(context, demand.table, record.id.contingency);
-    demand.outage_measured_at = std::min(demand.outage_measured_at, loss.outage_measured_at);
-    if (event == demand.episode.front()) {
-      // A supply that is measured running down has not returned, whatever gap there has been.
-      demand.has_telemetry_gap =
-          loss.has_telemetry_gap &&
-          !(is_followed && loss.run_down->measured_at >= now - get_max_report_gap());
-    }
-  }
-  return has_run_down;
 }
 
 double compute_carried_surplus_mw(const History& history, std::span<const EventPointer> episode) {
@@ -155,86 +95,24 @@ double compute_carried_surplus_mw(const History& history, std::span<const EventP
   return std::max(0.0, surplus_mw);
 }
 
-/// Whether a restoration of the zone undoes part of the demand. A restoration of all zones does.
-bool is_undone_by_zone(const ControllerContext& context, const ShedDemand& demand, ZoneId zone) {
-  const auto is_in_zone = [&](FeederId feeder) {
-    return context.model.get_feeder_zone(feeder) == zone;
-  };
-  if (demand.action) {
-    return std::ranges::any_of(demand.action->result.feeders, is_in_zone);
-  }
-  const PrefixEntry& entry = demand.episode.back()->entry;
-  return (entry.feeders.empty() && entry.withheld_feeders.empty()) ||
-         std::ranges::any_of(entry.feeders, is_in_zone) ||
-         std::ranges::any_of(entry.withheld_feeders, is_in_zone) ||
-         std::ranges::any_of(demand.episode, [&](const EventPointer& event) {
-           return std::ranges::any_of(event->makeup_feeders, is_in_zone);
-         });
-}
-
-bool has_reclosed_feeder(const ControllerContext& context, const ShedDemand& demand,
-                         TimePoint since) {
-  const auto has_reclosed = [&](FeederId feeder) {
-    return context.estimator.breakers.get_reclose_time(feeder) >= since;
-  };
-  return std::ranges::any_of(demand.episode, [&](const EventPointer& event) {
-    return std::ranges::any_of(event->entry.feeders, has_reclosed) ||
-           std::ranges::any_of(event->makeup_feeders, has_reclosed);
-  });
-}
-
-/// Whether a feeder of the episode has closed since its latest event, other than by an
-/// over-frequency reclose.
-bool has_restored_feeder(const ControllerContext& context, const ShedDemand& demand) {
-  const History& history = context.get_history();
-  const TimePoint detected_at = demand.episode.back()->record.detected_at;
-  const auto is_restored = [&](FeederId feeder) {
-    const TimePoint closed_at = context.estimator.breakers.get_reclose_time(feeder);
-    // A substation's reclose alarm names no feeder, so only the tables rule out a restoration.
-    const auto has_listed_reclose = [&](const TablePointer& table) {
-      return table->image.header.recloses_feeders && table->image.id.snapshot_time > detected_at &&
-             table->image.header.activation_time <= closed_at;
-    };
-    const TablePointer active = history.find_active_table(closed_at);
-    const bool is_table_retained =
-        active && closed_at < active->image.header.activation_time + 2 * timing::table_period;
-    return closed_at > detected_at &&
-           (!context.estimator.openings.is_reclosed_on_overfrequency(feeder, detected_at) ||
-            !is_table_retained ||
-            std::ranges::any_of(std::views::values(history.tables), has_listed_reclose));
-  };
-  return std::ranges::any_of(demand.episode, [&](const EventPointer& event) {
-    return std::ranges::any_of(event->entry.feeders, is_restored) ||
-           std::ranges::any_of(event->makeup_feeders, is_restored);
-  });
-}
-
-void end_at_restoration(const ControllerContext& context, ShedDemand& demand) {
-  for (const auto& [zone, restored_at] : context.state.get_orders().restorations) {
-    const bool is_later =
-        demand.action
-            ? restored_at > demand.started_at
-            : is_restoration_after(restored_at, demand.episode.back()->record.detected_at);
-    // The overload that deferred load is to relieve can hold the restoration.
-    if (is_later && restored_at < demand.ends_at && is_undone_by_zone(context, demand, zone) &&
-        (!demand.has_deferred_load() || has_reclosed_feeder(context, demand, restored_at))) {
-      demand.ends_at = restored_at;
-    }
-  }
-}
-
 ShedDemand describe_manual_shed(const ControllerContext& context,
                                 std::shared_ptr<const OperatorAction> action) {
   const FieldCommand& command = *action->field_command;
   ShedDemand demand;
-  demand.is_manual = true;
   demand.action = std::move(action);
   demand.table = context.get_history().find_active_table(command.decided_at);
   demand.required_mw = command.requested_mw;
   demand.started_at = command.decided_at;
   demand.ends_at = std::min(command.decided_at + timing::scale_to_network(manual_window),
                             command.cancelled_at.value_or(no_deadline));
-  end_at_restoration(context, demand);
+  // A restoration of one of its zones ends it.
+  for (const FeederId feeder : demand.action->result.feeders) {
+    const auto& restorations = context.state.get_orders().restorations;
+    if (const auto restored = restorations.find(context.model.get_feeder_zone(feeder));
+        restored != restorations.end() && restored->second > demand.started_at) {
+      demand.ends_at = std::min(demand.ends_at, restored->second);
+    }
+  }
   return demand;
 }
 
@@ -264,12 +142,9 @@ std::optional<double> compute_required_mw(const ControllerContext& context,
   std::optional<double> required_mw;
   double earlier_mw = 0;
   for (const EventPointer& event : episode) {
-    const LossEstimate loss = context.estimator.elements.estimate_loss(event->record, now);
-    const bool is_followed = is_run_down_followed(context, episode, event->record, loss);
-    const double event_mw = event->entry.load_mw - earlier_mw - (is_followed ? loss.output_mw : 0);
     if (settings.modes[event->record.id.contingency] == ContingencyMode::armed &&
-        (is_followed ? event_mw > 0 : !loss.carries_power())) {
-      required_mw = required_mw.value_or(0) + event_mw;
+        context.estimator.elements.estimate_loss(event->record, now) != ElementState::returned) {
+      required_mw = required_mw.value_or(0) + event->entry.load_mw - earlier_mw;
     }
     earlier_mw = event->entry.load_mw;
   }
@@ -292,6 +167,16 @@ bool uses_real_version(std::span<const EventPointer> episode) {
                                : trip_versions.contains(version);
 }
 
+std::vector<EventPointer> list_deferring_events(const History& history) {
+  std::vector<EventPointer> events;
+  for (const std::vector<EventPointer>& episode : history.get_episodes(max_episode_count)) {
+    if (episode.back()->deferred_mw > 0) {
+      events.push_back(episode.back());
+    }
+  }
+  return events;
+}
+
 ShedDemand make_manual_demand(const ControllerContext& context,
                               std::shared_ptr<const OperatorAction> action) {
   ShedDemand demand = describe_manual_shed(context, std::move(action));
@@ -303,33 +188,16 @@ std::vector<ShedDemand> list_shed_demands(const ControllerContext& context, Time
   const History& history = context.get_history();
   std::vector<ShedDemand> demands;
   for (std::vector<EventPointer>& episode : history.get_episodes(max_episode_count)) {
-    if (now >= episode.back()->get_comparable_time() + relief_window &&
-        episode.back()->deferred_mw == 0) {
+    const TimePoint ends_at =
+        episode.back()->get_comparable_time() + timing::scale_to_telemetry(episode_window);
+    if (now >= ends_at + relief_window) {
       continue;
     }
     ShedDemand& demand = demands.emplace_back();
     demand.episode = std::move(episode);
     demand.table = history.find_table(demand.episode.back()->entry.table);
     demand.started_at = demand.episode.front()->record.detected_at;
-    const StoredEvent& latest = *demand.episode.back();
-    demand.ends_at =
-        latest.record.detected_at +
-        (latest.deferred_mw > 0 ? relief_window : timing::scale_to_telemetry(episode_window));
-    const TimePoint run_down_end =
-        latest.record.detected_at + context.estimator.parameters.loss_horizon;
-    const bool has_run_down = now < std::max(run_down_end, demand.ends_at) &&
-                              describe_outage(context, demand, now) && now < run_down_end;
-    if (has_run_down) {
-      demand.ends_at = std::max(demand.ends_at, run_down_end);
-    }
-    if (now >= demand.ends_at && latest.entry.withheld_mw > 0) {
-      demand.is_relief_only = true;
-      demand.ends_at = latest.record.detected_at + withheld_window;
-    }
-    // The lost supply can hold a restoration, and the reclosed load must then still be replaced.
-    if (!has_run_down || has_restored_feeder(context, demand)) {
-      end_at_restoration(context, demand);
-    }
+    demand.ends_at = ends_at;
     if (now < demand.ends_at) {
       const auto required_mw = compute_required_mw(context, demand.episode, now);
       demand.required_mw = required_mw.value_or(0);
@@ -353,9 +221,7 @@ std::vector<ShedDemand> list_shed_demands(const ControllerContext& context, Time
   const auto oldest_active =
       std::ranges::find_if(demands, [&](const ShedDemand& demand) { return now < demand.ends_at; });
   const TimePoint since = oldest_active == demands.end() ? no_deadline : oldest_active->started_at;
-  std::erase_if(demands, [&](const ShedDemand& demand) {
-    return demand.ends_at < since && !demand.has_deferred_load();
-  });
+  std::erase_if(demands, [&](const ShedDemand& demand) { return demand.ends_at < since; });
   for (ShedDemand& demand : demands) {
     add_commands(context, demand);
   }

@@ -6,7 +6,7 @@
 namespace ras {
 
 /// Load that the log has committed the scheme to shed: an episode's entry, or a manual shed.
-/// Its commands are those of the entry or the operator, and of every make-up.
+/// Its commands are those of the entry or the operator, and of every replacement.
 struct ShedDemand : CommandedShed {
   /// Exactly one of these is set.
   std::vector<EventPointer> episode;
@@ -14,19 +14,16 @@ struct ShedDemand : CommandedShed {
   /// The version that the feeders were chosen from. Null if it is no longer held.
   TablePointer table;
   double required_mw = 0;
-  /// No make-up is ordered from this time on.
+  /// Its commands are followed until this time.
   TimePoint ends_at{};
   TimePoint last_command_at{};
+  /// Of its latest order; the epoch if it has none.
+  TimePoint last_order_at{};
   /// What earlier versions committed for the carried events, beyond their part of this entry.
   double carried_surplus_mw = 0;
-  /// Its make-up has ended, and it lasts only for relief that was withheld.
-  bool is_relief_only = false;
-
-  bool has_deferred_load() const { return !action && episode.back()->deferred_mw > 0; }
 };
 
-/// The demands that have not ended, those that overlapped them, and any with deferred load; oldest
-/// first.
+/// The demands that have not ended, and those that overlapped them; oldest first.
 std::vector<ShedDemand> list_shed_demands(const ControllerContext& context, TimePoint now);
 
 std::vector<const CommandedShed*> list_commanded_sheds(std::span<const ShedDemand> demands);
@@ -36,14 +33,16 @@ ShedDemand make_manual_demand(const ControllerContext& context,
                               std::shared_ptr<const OperatorAction> action);
 
 /// The entry's MW, without those of an element that has returned or has been disarmed since.
-/// Absent if that leaves no event. After an over-frequency reclose, a supply that is running down
-/// counts, less what it still delivers.
+/// Absent if that leaves no event.
 std::optional<double> compute_required_mw(const ControllerContext& context,
                                           std::span<const EventPointer> episode, TimePoint now);
 
 /// Whether the substations shed from the episode's recorded version. Otherwise its entry says
-/// nothing of the shed, and the local default commits no amount, so there is no make-up.
+/// nothing of the shed, and the local default commits no amount, so nothing is replaced.
 bool uses_real_version(std::span<const EventPointer> episode);
+
+/// The latest event of each recent episode whose relief is waiting for the frequency.
+std::vector<EventPointer> list_deferring_events(const History& history);
 
 /// Whether the table, which may be null, has the contingency as a radial line that supplies the
 /// main island.

@@ -11,8 +11,6 @@
 namespace ras {
 namespace {
 
-/// A restoration ends the make-up, so it waits this long for evidence.
-constexpr Duration evidence_timeout = 3s;
 /// Allows for a change of the frequency between a table's snapshot and the relief.
 constexpr double reserve_factor = 1.1;
 
@@ -69,6 +67,8 @@ void add_order_imbalances(const ControllerContext& context, GridSnapshot& snapsh
     }
     for (const FeederId feeder : order.feeders) {
       const BreakerPositions& breakers = context.estimator.breakers;
+      snapshot.feeders[feeder].is_sheddable &=
+          order.cause != TripCause::relief || snapshot.time >= order.expires_at;
       if (const auto opening = context.estimator.openings.find_opening_since(
               feeder, order.issued_at, snapshot.time)) {
         snapshot.recent_imbalances.push_back({opening->opened_at, opening->removed.upper_mw});
@@ -84,8 +84,8 @@ void reserve_shortfalls(const ControllerContext& context, std::span<const ShedDe
                         GridSnapshot& snapshot) {
   for (const ShedDemand& demand : demands) {
     if (demand.action || !demand.table ||
-        snapshot.time >= std::min(demand.ends_at,
-                                  demand.episode.back()->record.detected_at + evidence_timeout)) {
+        snapshot.time >= std::min(demand.ends_at, demand.episode.back()->record.detected_at +
+                                                      get_replacement_timeout())) {
       continue;
     }
     const auto table = context.state.get_decoded_tables().get_table(*demand.table);
@@ -115,9 +115,9 @@ void add_shed_state(const ControllerContext& context, const EventRegistry& regis
       snapshot.feeders[feeder].is_sheddable &=
           snapshot.time >= command.expires_at && !command.has_outcome(TripOutcome::breaker_failed);
     }
-    if (!demand.action) {
-      snapshot.reserved_surplus_mw += reserve_factor * demand.episode.back()->deferred_mw;
-    }
+  }
+  for (const EventPointer& event : list_deferring_events(context.get_history())) {
+    snapshot.reserved_surplus_mw += reserve_factor * event->deferred_mw;
   }
 }
 
@@ -125,7 +125,7 @@ bool has_unresolved_shed(const ControllerContext& context, TimePoint now) {
   return std::ranges::any_of(list_shed_demands(context, now), [&](const ShedDemand& demand) {
     return now < demand.ends_at && std::ranges::any_of(demand.commands, [&](const auto& item) {
              const auto& [feeder, command] = item;
-             return now < command.issued_at + timing::scale_to_telemetry(evidence_timeout) &&
+             return now < command.issued_at + get_replacement_timeout() &&
                     context.estimator.breakers.is_closed(feeder) &&
                     !command.has_outcome(TripOutcome::tripped);
            });

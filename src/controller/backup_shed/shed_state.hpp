@@ -15,6 +15,12 @@ inline bool is_restoration_after(TimePoint restored_at, TimePoint loss_at) {
   return restored_at > loss_at + restoration_delay / 2;
 }
 
+/// A failed command is replaced only this long after it. By then the frequency has passed its
+/// nadir, and an overload is measured.
+inline Duration get_replacement_timeout() {
+  return timing::scale_to_telemetry(3s);
+}
+
 /// The grid for which an order is planned. is_sheddable marks the feeders that it can reach.
 GridSnapshot take_shed_snapshot(const ControllerContext& context, const EventRegistry& registry,
                                 TimePoint now);

@@ -80,7 +80,8 @@ std::string describe_outdated_selection(const GridModel& model, std::span<const 
   for (const FeederId feeder : shed.feeders) {
     const auto position = std::ranges::find(candidates, feeder);
     if (position == candidates.end() ||
-        ranks[static_cast<std::size_t>(position - candidates.begin())] > ranks[needed_count - 1]) {
+        (!shed.is_relief && ranks[static_cast<std::size_t>(position - candidates.begin())] >
+                                ranks[needed_count - 1])) {
       return fmt::format("feeder {} ({}) is unavailable, or not next in priority order", feeder,
                          model.feeders[feeder].name);
     }

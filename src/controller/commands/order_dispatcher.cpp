@@ -105,13 +105,14 @@ void OrderDispatcher::queue_trip_orders(TimePoint now) {
     if (!has_started(order.issued_at, trip_follower_delay, now)) {
       continue;
     }
-    if (const auto shed =
-            order.event ? nullptr : context_.get_history().find_action(order.request_id);
+    if (const auto shed = order.cause != TripCause::manual
+                              ? nullptr
+                              : context_.get_history().find_action(order.request_id);
         shed && shed->field_command && shed->field_command->cancelled_at) {
       continue;
     }
-    if (order.event &&
-        !compute_required_mw(context_, context_.get_history().find_episode(order.event->id), now)) {
+    if (const auto event = order.get_replaced_event();
+        event && !compute_required_mw(context_, context_.get_history().find_episode(*event), now)) {
       continue;
     }
     std::vector<FeederId> feeders = order.feeders;

@@ -101,6 +101,8 @@ AreaBalance AreaBalancer::measure_area(SubstationId start,
         area.unexplained_shed_mw -=
             tie.far_end.kind == PointKind::branch_from ? change_mw : -change_mw;
         area.has_measured_tie = true;
+        area.measured_at =
+            std::min(area.measured_at, context_.telemetry.find_point(tie.far_end)->value_at);
       }
     }
   }

@@ -57,6 +57,8 @@ struct AreaBalance {
   /// The unmeasured ones, in ascending order.
   std::vector<FeederId> feeders;
   bool has_measured_tie = false;
+  /// Of the oldest reading of a tie.
+  TimePoint measured_at = no_deadline;
   /// The load that has gone, beyond what the area's own telemetry shows.
   double unexplained_shed_mw = 0;
   double unmeasured_load_mw = 0;

@@ -2,25 +2,9 @@
 
 #include <cmath>
 
-#include "arming/estimation/cross_checks.hpp"
 #include "controller/estimation/substation_inflows.hpp"
 
 namespace ras {
-namespace {
-
-/// Whether the bay has kept the point's element out of service during the point's latest switching,
-/// as in a breaker test.
-bool is_isolated_by(const PointRecord& point, const PointRecord& bay) {
-  const TimePoint switched_at = std::max(point.opened_at, point.reclosed_at);
-  if (bay.is_closed || bay.fault || bay.opened_at + timing::settling_time >= switched_at) {
-    return false;
-  }
-  // If the element has returned, the bay's new position can arrive after the point's.
-  return !point.is_closed || (!is_carrying_power(bay, point.value) &&
-                              bay.received_at > switched_at + timing::arrival_bound);
-}
-
-}  // namespace
 
 std::array<PointId, 2> get_element_bays(const GridModel& model, PointId point) {
   if (point.kind == PointKind::contingency) {
@@ -61,19 +45,6 @@ bool BreakerPositions::has_interrupted_load_since(FeederId feeder, TimePoint sin
          std::abs(point.open_value) <= EstimatorParameters::max_idle_share * point.scale;
 }
 
-bool BreakerPositions::is_reclosed_on_overfrequency(FeederId feeder, TimePoint since,
-                                                    Duration window) const {
-  const PointRecord& point = get_point(feeder);
-  // A second opening has overwritten the time of the first.
-  const TimePoint opened_at = point.is_closed ? point.opened_at : since;
-  if (point.reclosed_at <= since || point.reclosed_at - opened_at > window) {
-    return false;
-  }
-  const auto& alarm_times = telemetry_.get_reclose_alarm_times();
-  const auto alarm = alarm_times.find(point.substation);
-  return alarm != alarm_times.end() && alarm->second > since;
-}
-
 std::vector<FeederId> BreakerPositions::find_false_contacts(std::vector<FeederId> feeders) const {
   std::map<SubstationId, double> readings_mw;
   TimePoint min_value_time{};
@@ -101,39 +72,6 @@ std::vector<FeederId> BreakerPositions::find_false_contacts(std::vector<FeederId
            sums[id].net_inflow_mw < parameters_.min_inflow_share * readings_mw[id];
   });
   return feeders;
-}
-
-bool BreakerPositions::has_unsettled_reclose(TimePoint now) const {
-  // A contact that chatters must not block the make-up.
-  const Duration min_open_time = 2 * timing::settling_time;
-  for (FeederId feeder = 0; feeder < telemetry_.get_model().feeders.size(); ++feeder) {
-    const PointRecord& point = get_point(feeder);
-    if (point.reclosed_at > point.opened_at + min_open_time &&
-        std::chrono::abs(now - point.reclosed_at) < timing::settling_time) {
-      return true;
-    }
-  }
-  return false;
-}
-
-bool BreakerPositions::are_flows_settled(TimePoint now) const {
-  const TimePoint since = now - timing::telemetry_period - timing::settling_time;
-  if (telemetry_.get_last_switching_time() < since) {
-    return true;
-  }
-  for (const PointKind kind : {PointKind::feeder, PointKind::generator, PointKind::branch_from,
-                               PointKind::branch_to, PointKind::contingency}) {
-    for (PointId id{kind, 0}; const PointRecord* const point = telemetry_.find_point(id);
-         ++id.index) {
-      if (std::max(point->opened_at, point->reclosed_at) >= since &&
-          std::ranges::none_of(get_element_bays(telemetry_.get_model(), id), [&](PointId bay) {
-            return is_isolated_by(*point, *telemetry_.find_point(bay));
-          })) {
-        return false;
-      }
-    }
-  }
-  return true;
 }
 
 }  // namespace ras

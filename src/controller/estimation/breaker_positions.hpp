@@ -43,19 +43,10 @@ class BreakerPositions {
   bool has_opened_since(FeederId feeder, TimePoint since) const;
   /// Whether it has been open at or after the time, with no load on its meter.
   bool has_interrupted_load_since(FeederId feeder, TimePoint since) const;
-  /// Whether it has closed after the time, at a substation that has then reported an over-frequency
-  /// reclose, and within `window` of its opening. It may have opened again.
-  bool is_reclosed_on_overfrequency(FeederId feeder, TimePoint since, Duration window) const;
 
   /// Those of feeders, in their order, whose contact reads open while they carry their load. A
   /// meter can lag or average, so the flows into its substation must show the load too.
   std::vector<FeederId> find_false_contacts(std::vector<FeederId> feeders) const;
-
-  /// Whether a feeder has just closed after being open for a while. The telemetry of what was
-  /// switched with it, such as the lost element's return, may still be on its way.
-  bool has_unsettled_reclose(TimePoint now) const;
-  /// Whether the telemetry has settled since the last switching that can have changed a flow.
-  bool are_flows_settled(TimePoint now) const;
 
  private:
   const PointRecord& get_point(FeederId feeder) const {

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "controller/estimation/breaker_positions.hpp"
+#include "scheme/protocol/balance_step.hpp"
 
 namespace ras {
 
@@ -34,19 +35,26 @@ bool ElementEstimator::has_unit_opened_between(TimePoint from, TimePoint to) con
   return false;
 }
 
-bool ElementEstimator::has_later_loss(const EventRecord& event) const {
+bool ElementEstimator::has_later_return(const EventRecord& event) const {
+  // An element opens a second time only after a return.
+  const bool is_opening = get_step_kind(event) == StepKind::opening;
   for (const EventPointer& later : history_.events | std::views::reverse) {
     if (later->get_comparable_time() <= event.detected_at + timing::loss_window) {
       break;
     }
-    if (later->record.id.contingency == event.id.contingency && !later->record.id.is_test) {
+    if (later->record.id.contingency == event.id.contingency && !later->record.id.is_test &&
+        (is_opening || is_surplus_step(later->record))) {
       return true;
     }
   }
-  return false;
+  return is_surplus_step(event);
 }
 
 bool ElementEstimator::has_returned(const EventRecord& event) const {
+  // A supply that has lost a part is still connected, and only its detectors report its recovery.
+  if (get_step_kind(event) == StepKind::partial_loss) {
+    return false;
+  }
   const auto shows_return = [&](const PointRecord* bay) {
     const bool has_reclosed = bay->reclosed_at > event.detected_at + timing::event_life;
     if (std::abs(bay->value) > EstimatorParameters::max_idle_share * bay->scale) {
@@ -66,70 +74,37 @@ bool ElementEstimator::has_returned(const EventRecord& event) const {
          std::ranges::any_of(bays, shows_return);
 }
 
-bool ElementEstimator::is_below_reported_power(const EventRecord& event, double output_mw) const {
-  return 1000 * output_mw < parameters_.max_run_down_share * event.power_kw.value_or(0);
-}
-
-void ElementEstimator::estimate_supply(const EventRecord& event, LossEstimate& estimate) const {
-  const PointRecord& meter = *get_bays(event.id.contingency).front();
-  const PointRecord& relays = get_relays(event.id.contingency);
-  const bool uses_relays = relays.received_at > meter.received_at + get_max_report_gap() &&
-                           !relays.fault && !has_point_opened_since(meter, event.detected_at);
-  const PointRecord& point = uses_relays ? relays : meter;
-  estimate.output_mw = std::max<double>(point.value, 0);
-  // The relays report a lost supply as open for loss_window, and date its later samples by the end
-  // of that time. A later date on their closed position is that of the supply's return.
-  const TimePoint settled_at = event.detected_at + timing::loss_window;
-  const bool has_stayed_closed = uses_relays
-                                     ? point.position_at <= settled_at + get_max_report_gap()
-                                     : !has_point_opened_since(point, event.detected_at);
-  const bool has_fallen =
-      point.stepped_at > (uses_relays ? event.detected_at : settled_at) &&
-      is_below_reported_power(
-          event, point.is_closed ? point.value : point.value_before_opening.value_or(0));
-  if (point.is_closed ? has_stayed_closed && has_fallen : point.opened_at > settled_at) {
-    estimate.run_down = {has_fallen, point.received_at};
-    if (std::abs(point.value) > EstimatorParameters::max_idle_share * meter.scale) {
-      estimate.state = ElementState::running_down;
-    }
-  }
-}
-
-LossEstimate ElementEstimator::estimate_loss(const EventRecord& event, TimePoint now) const {
-  const ContingencyId id = event.id.contingency;
-  LossEstimate estimate{.has_telemetry_gap = true};
-  for (const PointRecord* const bay : get_bays(id)) {
-    const bool is_live = nodes_.is_live(bay->substation, now);
-    estimate.has_telemetry_gap &=
-        !is_live || nodes_.get_resumption_time(bay->substation) > event.detected_at;
-    if (!bay->is_closed ||
-        std::abs(bay->value) <= EstimatorParameters::max_idle_share * bay->scale) {
-      // A device repeats an unchanged open position with its first time.
-      const TimePoint measured_at =
-          !bay->is_closed && !bay->fault ? bay->received_at : bay->value_at;
-      estimate.outage_measured_at = std::max(estimate.outage_measured_at, measured_at);
-    }
+ElementState ElementEstimator::estimate_loss(const EventRecord& event, TimePoint now) const {
+  if (has_later_return(event) || has_returned(event)) {
+    return ElementState::returned;
   }
   const TimePoint current_since = std::max(event.detected_at, now - get_max_value_age());
-  const bool is_superseded = has_later_loss(event);
-  if (is_superseded || has_returned(event)) {
-    estimate.state = ElementState::returned;
-    estimate.outage_measured_at = {};
-  } else if (estimate.outage_measured_at >= current_since || is_reported_open(id, current_since)) {
-    estimate.state = ElementState::out;
-  }
-  if (is_supply(id) && !is_superseded) {
-    estimate_supply(event, estimate);
-  }
-  return estimate;
+  const auto shows_outage = [&](const PointRecord* bay) {
+    // A device repeats an unchanged open position with its first time.
+    const TimePoint measured_at = !bay->is_closed && !bay->fault ? bay->received_at : bay->value_at;
+    return measured_at >= current_since &&
+           (!bay->is_closed ||
+            std::abs(bay->value) <= EstimatorParameters::max_idle_share * bay->scale);
+  };
+  const ContingencyId id = event.id.contingency;
+  return std::ranges::any_of(get_bays(id), shows_outage) || is_reported_open(id, current_since)
+             ? ElementState::out
+             : ElementState::unknown;
 }
 
-bool ElementEstimator::is_supply_falling(const EventRecord& event, double output_mw,
-                                         TimePoint now) const {
-  const PointRecord& meter = *get_bays(event.id.contingency).front();
-  return !meter.has_stepped_up && meter.stepped_at >= now - 2 * get_max_report_gap() &&
-         meter.opened_at < event.detected_at - timing::settling_time && output_mw > 0 &&
-         is_below_reported_power(event, output_mw);
+bool ElementEstimator::is_measured_open(ContingencyId contingency) const {
+  if (telemetry_.get_model().contingencies[contingency].is_retired) {
+    return false;
+  }
+  const auto bays = get_bays(contingency);
+  return std::ranges::any_of(
+      std::array{bays[0], bays[1], &get_relays(contingency)},
+      [](const PointRecord* point) { return !point->is_closed && !point->fault; });
+}
+
+TimePoint ElementEstimator::get_last_powered_time(ContingencyId contingency) const {
+  const auto bays = get_bays(contingency);
+  return std::max(bays[0]->powered_at, bays[1]->powered_at);
 }
 
 std::vector<ElementState> ElementEstimator::list_states(const GridSnapshot& snapshot) const {
@@ -159,11 +134,11 @@ std::vector<ElementState> ElementEstimator::list_states(const GridSnapshot& snap
       states.push_back(ElementState::out);
     } else if (!is_measured) {
       states.push_back(ElementState::unknown);
-    } else if (losses[id] == nullptr) {
+    } else if (losses[id] == nullptr || get_step_kind(*losses[id]) == StepKind::partial_loss) {
       states.push_back(ElementState::in_service);
     } else {
       // The snapshot has opened any idle line whose flow the others have taken over.
-      const ElementState state = estimate_loss(*losses[id], snapshot.time).state;
+      const ElementState state = estimate_loss(*losses[id], snapshot.time);
       states.push_back(state == ElementState::out && !is_supply(id) ? ElementState::returned
                                                                     : state);
     }

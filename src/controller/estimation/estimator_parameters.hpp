@@ -28,16 +28,12 @@ struct EstimatorParameters {
 
   /// A breaker that is measured closed this long after its command has failed.
   Duration opening_timeout = 2 * timing::breaker_time;
-  /// While its element is measured out of service, nobody restores a shed sooner.
+  /// Nobody restores a shed sooner.
   Duration min_restoration_time = 2s;
   /// Nothing screens the load in a trip record, so it is exact only within this share of the
   /// table's. Without a table's, it may be up to max_nominal_multiple of the nominal load.
   double max_load_change = 0.3;
   double max_nominal_multiple = 2.5;
-  /// Half of the rise at which the over-frequency reclose can start.
-  double max_recloser_frequency_pu = 1.0055;
-  /// A smaller drop of the frequency is within normal regulation, and shows no deficit.
-  double min_deficit_drop_hz = 0.05;
   /// An under-frequency relay that has not tripped this long after its stage was reached is not
   /// relied on. That of a substation that was down starts within relay_start_time.
   Duration underfrequency_timeout = 900ms;
@@ -60,10 +56,21 @@ struct EstimatorParameters {
   static constexpr double min_recovered_share = 0.95;
   /// Likewise for a supply whose breaker has reclosed. It is below the output of one that runs.
   float max_blocked_share = 0.02F;
-  /// A supply is running down once it delivers less than this share of what its event reported.
-  double max_run_down_share = 0.9;
-  /// A supply has run down by then, and an element that has returned is simply in service.
+  /// An element that has returned is simply in service this long after its loss.
   Duration loss_horizon = 90s;
+
+  // Flows.
+
+  /// Two scans of a meter are compared only if they are this far apart.
+  Duration min_scan_interval = 150ms;
+  /// A meter's filter has at most this many times the change between two such scans still to come.
+  /// That covers a time constant of 1 s at four scans a second.
+  double max_filter_remainder = 4;
+
+  /// The least at which a value can settle, given two successive scans.
+  double bound_settled_value(double earlier, double latest) const {
+    return std::min(earlier, latest - max_filter_remainder * std::max(0.0, earlier - latest));
+  }
 };
 
 }  // namespace ras

@@ -20,6 +20,7 @@ constexpr double load_error_per_s = 0.002;
 constexpr double pickup_error = 0.05;
 /// A smaller share can be the error of a unit that was lost or is at a limit inside the area.
 constexpr double min_connected_share = 0.15;
+constexpr double max_connected_share = 1.5;
 /// A feeder that has just closed draws at most this multiple of its normal load.
 constexpr double max_cold_load_factor = 2;
 
@@ -36,7 +37,9 @@ double compute_max_reclosed_mw(const ControllerContext& context, const AreaBalan
     const SubstationId substation = context.model.get_feeder_substation(feeder);
     if (entry.is_shed() && !context.estimator.breakers.is_closed(feeder) &&
         area.substations.contains(substation) &&
-        !context.estimator.nodes.is_live(substation, now)) {
+        (!context.estimator.nodes.is_live(substation, now) ||
+         context.telemetry.get_last_updated(substation) <
+             area.measured_at - timing::telemetry_period / 4)) {
       unseen_feeders.push_back(feeder);
     }
   }
@@ -128,8 +131,9 @@ double InfeedMeter::estimate_load_step(const ReadingComparison& comparison) cons
                        load_error_per_s * to_seconds(comparison.after.taken_at - earlier.taken_at));
 }
 
-void InfeedMeter::measure_areas(const ReadingComparison& comparison,
-                                std::span<const FeederId> suspects) {
+std::map<FeederId, InfeedMeter::Scan> InfeedMeter::measure_areas(
+    const ReadingComparison& comparison, std::span<const FeederId> suspects) const {
+  std::map<FeederId, Scan> scans;
   const GridModel& model = context_.model;
   const double drift_error = load_error + load_error_per_s * to_seconds(comparison.after.taken_at -
                                                                         comparison.before.taken_at);
@@ -152,65 +156,83 @@ void InfeedMeter::measure_areas(const ReadingComparison& comparison,
         area.unexplained_shed_mw +
         compute_max_reclosed_mw(context_, area, comparison.before.taken_at - get_max_baseline_age(),
                                 comparison.after.taken_at);
-    // A load that seems to have risen by much means that the balance is not to be trusted.
-    const bool is_conclusive =
-        area.has_measured_tie && expected_mw > 3 * error_mw && shed_mw >= -expected_mw / 2;
-    if (!is_conclusive) {
-      continue;
-    }
-    const double max_shed_mw = shed_mw <= noise_mw ? 0 : shed_mw + error_mw;
-    const double share = 1 - max_shed_mw / expected_mw;
-    for (const FeederId feeder : members) {
-      shares_[feeder] = share < min_connected_share ? 0 : share;
+    if (area.has_measured_tie && expected_mw > 3 * error_mw && !std::isnan(shed_mw)) {
+      for (const FeederId feeder : members) {
+        scans[feeder] = {1 - shed_mw / expected_mw, noise_mw / expected_mw, error_mw / expected_mw,
+                         area.measured_at, comparison.after.taken_at};
+      }
     }
   }
+  return scans;
+}
+
+void InfeedMeter::update_verdict(Verdict& verdict, const Scan& scan, TimePoint expired_at) const {
+  const EstimatorParameters& parameters = context_.estimator.parameters;
+  std::erase_if(verdict.scans, [&](const Scan& earlier) {
+    return std::chrono::abs(scan.taken_at - earlier.taken_at) > 2 * get_max_value_age();
+  });
+  auto newest_first = verdict.scans | std::views::reverse;
+  const auto earlier = std::ranges::find_if(newest_first, [&](const Scan& other) {
+    return other.measured_at + parameters.min_scan_interval <= scan.measured_at;
+  });
+  if (earlier != newest_first.end() && scan.measured_at >= expired_at) {
+    const double lower_share = parameters.bound_settled_value(earlier->share, scan.share);
+    const double upper_share = -parameters.bound_settled_value(-earlier->share, -scan.share);
+    // A rise that has reached the whole load needs no closer agreement.
+    const double least_share = scan.share >= earlier->share ? scan.share : lower_share;
+    const bool is_whole = least_share >= 1 - scan.noise_share && lower_share >= 0.5;
+    const bool is_steady = upper_share - lower_share <= min_connected_share + scan.noise_share;
+    // A load that seems to have risen by much means that the balance is not to be trusted.
+    if ((is_whole || is_steady) && scan.share <= max_connected_share) {
+      const double share = is_whole ? 1 : least_share - scan.error_share;
+      verdict.share = share < min_connected_share ? 0 : share;
+      verdict.reached_at = scan.taken_at;
+    }
+  }
+  verdict.scans.push_back(scan);
 }
 
 std::map<FeederId, double> InfeedMeter::measure_connected_shares(const CommandedShed& shed,
                                                                  std::span<const FeederId> suspects,
-                                                                 bool keeps_verdicts,
                                                                  TimePoint now) {
-  const GridReadings* const baseline = find_baseline(shed.started_at);
-  if (suspects.empty()) {
-    return {};
-  }
   std::map<FeederId, double> connected;
-  if (baseline == nullptr) {
-    // A run-down can outlast the baselines, so its make-up keeps the last verdicts.
-    for (const FeederId feeder : suspects) {
-      const Verdict& verdict = verdicts_[feeder];
-      if (keeps_verdicts && verdict.reached_at >= shed.started_at) {
-        connected[feeder] = verdict.share;
-      }
-    }
+  const GridReadings* const baseline = find_baseline(shed.started_at);
+  if (suspects.empty() || baseline == nullptr) {
     return connected;
   }
   // The targets of a later event may be in the same area.
   const std::vector<EventPointer>& events = context_.get_history().events;
-  TimePoint expired_at =
+  const TimePoint shed_at =
       events.empty() ? TimePoint{} : events.back()->get_comparable_time() + timing::shed_delay;
+  TimePoint expired_at = shed_at;
   for (const FeederId feeder : suspects) {
-    expired_at = std::max(expired_at, shed.commands.at(feeder).expires_at);
+    if (const TimePoint expires_at = shed.commands.at(feeder).expires_at; expires_at <= now) {
+      expired_at = std::max(expired_at, expires_at);
+    }
   }
   const TimePoint settled_at = std::max(expired_at, context_.telemetry.get_last_switching_time());
   ReadingComparison comparison{*baseline, take_readings(context_.telemetry, expired_at, now),
                                list_lost_generators(context_, *baseline, settled_at)};
   comparison.estimate_trends(context_.model);
-  measure_areas(comparison, suspects);
-
-  // A flow that was measured after a switching can arrive before the breaker's position does. By
-  // the next check the position has arrived too, so only what two checks agree on counts.
+  const std::map<FeederId, Scan> scans = measure_areas(comparison, suspects);
   for (const FeederId feeder : suspects) {
     Verdict& verdict = verdicts_[feeder];
+    const FeederCommand& command = shed.commands.at(feeder);
+    std::erase_if(verdict.scans,
+                  [&](const Scan& scan) { return scan.measured_at < command.issued_at; });
     // Once a feeder is shown to have shed, a rise of the infeed is other load.
-    const bool has_shed = verdict.reached_at >= shed.started_at && verdict.share == 0;
-    if (!has_shed && shares_.contains(feeder) && previous_shares_.contains(feeder) &&
-        (shares_[feeder] == 0) == (previous_shares_[feeder] == 0)) {
-      verdict = {std::min(shares_[feeder], previous_shares_[feeder]), now};
+    if (scans.contains(feeder) && !is_shown_shed(feeder, command.issued_at)) {
+      update_verdict(verdict, scans.at(feeder), command.expires_at);
     }
-    connected[feeder] = verdict.reached_at >= shed.started_at ? verdict.share : 0;
+    connected[feeder] = verdict.reached_at >= command.issued_at ? verdict.share : 0;
   }
   return connected;
+}
+
+bool InfeedMeter::is_shown_shed(FeederId feeder, TimePoint since) const {
+  const auto verdict = verdicts_.find(feeder);
+  return verdict != verdicts_.end() && verdict->second.share == 0 &&
+         verdict->second.reached_at >= since;
 }
 
 }  // namespace ras

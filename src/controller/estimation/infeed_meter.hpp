@@ -18,33 +18,47 @@ class InfeedMeter {
   /// Keeps a few seconds of baselines.
   void advance(TimePoint now);
 
-  /// suspects are the shed's feeders in OpeningState::unknown. Returns for each the share of its
-  /// load that is shown to be still connected. Call once in each check. With keeps_verdicts, the
-  /// last result stands once the shed is older than every baseline.
+  /// suspects are the shed's feeders that are not known to be open or to have failed. Returns for
+  /// each the share of its load that successive scans show to be still connected. Call it more
+  /// often than the substations scan.
   std::map<FeederId, double> measure_connected_shares(const CommandedShed& shed,
                                                       std::span<const FeederId> suspects,
-                                                      bool keeps_verdicts, TimePoint now);
-  /// Checks must be more than the longest delay of the WAN apart.
-  void start_check() { previous_shares_ = std::exchange(shares_, {}); }
+                                                      TimePoint now);
+  /// Whether those calls have shown, at or after the time, that the feeder's area has shed.
+  bool is_shown_shed(FeederId feeder, TimePoint since) const;
 
  private:
+  /// What one area's balance gives for its suspects.
+  struct Scan {
+    /// Of their load: what is connected, which errors can take beyond 0 and 1, and the errors.
+    double share = 0;
+    double noise_share = 0;
+    double error_share = 0;
+    /// Of the oldest reading.
+    TimePoint measured_at{};
+    TimePoint taken_at{};
+  };
+
   struct Verdict {
     double share = 0;
     TimePoint reached_at{};
+    /// The latest, oldest first.
+    std::vector<Scan> scans;
   };
 
   /// The newest baseline from before the time; null if there is none.
   const GridReadings* find_baseline(TimePoint before) const;
   /// The size of the load's change beyond ordinary drift, as a fraction.
   double estimate_load_step(const ReadingComparison& comparison) const;
-  /// Adds the conclusive results to shares_.
-  void measure_areas(const ReadingComparison& comparison, std::span<const FeederId> suspects);
+  /// The conclusive results.
+  std::map<FeederId, Scan> measure_areas(const ReadingComparison& comparison,
+                                         std::span<const FeederId> suspects) const;
+  /// A verdict needs a scan from expired_at on, and one that was taken before that was measured.
+  void update_verdict(Verdict& verdict, const Scan& scan, TimePoint expired_at) const;
 
   const ControllerContext& context_;
   AreaBalancer balancer_;
   std::deque<GridReadings> baselines_;
-  std::map<FeederId, double> shares_;
-  std::map<FeederId, double> previous_shares_;
   std::map<FeederId, Verdict> verdicts_;
   RateLimit sampling_{timing::telemetry_period / 2};
 };

@@ -15,7 +15,6 @@ namespace ras {
 ///                                                    something else has opened it
 ///     refute      open                false_contact  its meter and its substation show its load
 ///     reclose     open                reclosed       it closes again
-///     undo        open                failed         its bay's own recloser closes it again
 ///
 /// Invariant: the power that the command has removed is within Opening::removed. Only a measurement
 /// lowers the upper bound, so silence never shows a shortfall, and only a measurement or the
@@ -31,11 +30,6 @@ enum class OpeningState : std::uint8_t {
 };
 inline constexpr std::array<std::string_view, 7> opening_state_names = {
     "closed", "commanded", "unknown", "open", "failed", "false_contact", "reclosed"};
-
-/// What has closed a breaker since its command.
-enum class CloseCause : std::uint8_t { none, unknown, overfrequency, recloser, restoration };
-inline constexpr std::array<std::string_view, 5> close_cause_names = {
-    "none", "unknown", "overfrequency", "recloser", "restoration"};
 
 /// Positive for load. lower_mw <= upper_mw.
 struct PowerBounds {
@@ -54,7 +48,6 @@ struct Opening {
   PowerBounds removed;
   /// The measured load that a failed command has left connected.
   double connected_mw = 0;
-  CloseCause closed_by = CloseCause::none;
 
   bool has_opened() const { return state == OpeningState::open || state == OpeningState::reclosed; }
   bool has_failed() const {
@@ -74,15 +67,10 @@ struct FeederCommand {
   }
 };
 
-/// The commands with one purpose, and what tells the causes of their recloses apart.
+/// The commands with one purpose.
 struct CommandedShed {
   std::map<FeederId, FeederCommand> commands;
   TimePoint started_at{};
-  bool is_manual = false;
-  bool has_lost_supply = false;
-  /// See LossEstimate. The outage is that of every element that the shed is for.
-  bool has_telemetry_gap = false;
-  TimePoint outage_measured_at{};
 };
 
 }  // namespace ras

@@ -104,7 +104,7 @@ std::vector<Opening> OpeningEstimator::list_openings(
     // The ledger has no load for a target of a manual shed.
     const bool has_load = expected != nullptr && expected->load_mw != 0;
     Opening& opening = openings.emplace_back(
-        estimate_command(feeder, command, standing, false,
+        estimate_command(feeder, command, false,
                          has_load ? std::optional<double>(expected->load_mw) : std::nullopt, now));
     if (expected != nullptr) {
       opening.cause = expected->cause;
@@ -127,8 +127,8 @@ std::vector<Opening> OpeningEstimator::estimate_shed(const CommandedShed& shed,
     };
     const bool is_preempted =
         !command.has_outcome(TripOutcome::tripped) && std::ranges::any_of(others, has_tripped_it);
-    openings.push_back(estimate_command(feeder, command, shed, is_preempted,
-                                        get_total_mw(details, {&feeder, 1}), now));
+    openings.push_back(
+        estimate_command(feeder, command, is_preempted, get_total_mw(details, {&feeder, 1}), now));
   }
   refute_false_contacts(openings);
   return openings;
@@ -232,6 +232,12 @@ RecordBreakerHealth OpeningEstimator::find_health_changes(TimePoint now) const {
     }
   }
   return changes;
+}
+
+std::optional<TripRecord> OpeningEstimator::find_trip_record(FeederId feeder,
+                                                             TimePoint since) const {
+  const KnownTrip* const known = find_trip(feeder, since);
+  return known != nullptr ? std::optional(known->trip) : std::nullopt;
 }
 
 bool OpeningEstimator::has_unstored_trip() const {

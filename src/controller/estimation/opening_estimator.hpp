@@ -48,7 +48,8 @@ class OpeningEstimator {
   /// failed if its substation reports that or its contact is false, until it interrupts its load.
   RecordBreakerHealth find_health_changes(TimePoint now) const;
 
-  bool is_reclosed_on_overfrequency(FeederId feeder, TimePoint since) const;
+  /// The substation's latest record, if that is of a command at or after the time.
+  std::optional<TripRecord> find_trip_record(FeederId feeder, TimePoint since) const;
   /// Whether a feeder of unknown load is proven to be open by a trip that the history lacks, as
   /// after a restore from backup.
   bool has_unstored_trip() const;
@@ -74,13 +75,11 @@ class OpeningEstimator {
 
   // opening_transitions.cpp: the state of one command.
   /// is_preempted: another command has opened the breaker.
-  Opening estimate_command(FeederId feeder, const FeederCommand& command, const CommandedShed& shed,
-                           bool is_preempted, std::optional<double> table_mw, TimePoint now) const;
+  Opening estimate_command(FeederId feeder, const FeederCommand& command, bool is_preempted,
+                           std::optional<double> table_mw, TimePoint now) const;
   void refute_false_contacts(std::span<Opening> openings) const;
-  CloseCause find_close_cause(FeederId feeder, const FeederCommand& command,
-                              const CommandedShed& shed) const;
-  bool is_result_pending(FeederId feeder, const FeederCommand& command, const CommandedShed& shed,
-                         TimePoint now) const;
+  bool has_reclosed(FeederId feeder, const FeederCommand& command) const;
+  bool is_result_pending(FeederId feeder, const FeederCommand& command, TimePoint now) const;
   bool is_shown_failed(FeederId feeder, const FeederCommand& command) const;
   /// The feeder's load just before it opened. trip may be null.
   PowerBounds estimate_load(FeederId feeder, bool is_opening_seen, const TripRecord* trip,

@@ -7,8 +7,8 @@
 namespace ras {
 
 Opening OpeningEstimator::estimate_command(FeederId feeder, const FeederCommand& command,
-                                           const CommandedShed& shed, bool is_preempted,
-                                           std::optional<double> table_mw, TimePoint now) const {
+                                           bool is_preempted, std::optional<double> table_mw,
+                                           TimePoint now) const {
   const PointRecord& point = get_point(feeder);
   const bool is_opening_seen = has_point_opened_since(point, command.issued_at);
   const TripRecord* const trip = command.confirmation ? &*command.confirmation : nullptr;
@@ -17,15 +17,11 @@ Opening OpeningEstimator::estimate_command(FeederId feeder, const FeederCommand&
                   .cause = trip != nullptr ? std::optional(trip->cause) : std::nullopt,
                   .event = trip != nullptr ? trip->event : std::nullopt,
                   .opened_at = is_opening_seen ? point.opened_at : command.issued_at,
-                  .removed = {std::min(0.0, expected_mw), std::max(0.0, expected_mw)},
-                  .closed_by = find_close_cause(feeder, command, shed)};
-  if (opening.closed_by == CloseCause::recloser) {
-    opening.state = now < command.expires_at ? OpeningState::commanded : OpeningState::failed;
-  } else if (command.has_outcome(TripOutcome::tripped) || (is_opening_seen && !is_preempted)) {
-    opening.state =
-        opening.closed_by == CloseCause::none ? OpeningState::open : OpeningState::reclosed;
+                  .removed = {std::min(0.0, expected_mw), std::max(0.0, expected_mw)}};
+  if (command.has_outcome(TripOutcome::tripped) || (is_opening_seen && !is_preempted)) {
+    opening.state = has_reclosed(feeder, command) ? OpeningState::reclosed : OpeningState::open;
     opening.removed = estimate_load(feeder, is_opening_seen, trip, table_mw, now);
-  } else if (is_result_pending(feeder, command, shed, now)) {
+  } else if (is_result_pending(feeder, command, now)) {
     opening.state = OpeningState::commanded;
   } else {
     opening.state = is_shown_failed(feeder, command) ? OpeningState::failed : OpeningState::unknown;
@@ -34,15 +30,8 @@ Opening OpeningEstimator::estimate_command(FeederId feeder, const FeederCommand&
     opening.removed = {};
     opening.connected_mw = point.value;
   } else if (opening.state == OpeningState::reclosed) {
-    // Whoever closed it has decided that its load is not needed. A substation's decision holds only
-    // until the surplus has gone.
-    const PointRecord& meter = *telemetry_.find_point({PointKind::frequency, point.substation});
-    const bool has_surplus_ended =
-        opening.closed_by == CloseCause::overfrequency && !meter.fault &&
-        meter.value < telemetry_.get_model().frequency.nominal_hz - parameters_.min_deficit_drop_hz;
-    opening.removed = has_surplus_ended ? PowerBounds{}
-                                        : PowerBounds{std::min(0.0, opening.removed.lower_mw),
-                                                      opening.removed.upper_mw};
+    // Whoever closed it has decided that its load is not needed.
+    opening.removed.lower_mw = std::min(0.0, opening.removed.lower_mw);
   }
   return opening;
 }
@@ -58,53 +47,18 @@ void OpeningEstimator::refute_false_contacts(std::span<Opening> openings) const 
   }
 }
 
-bool OpeningEstimator::is_reclosed_on_overfrequency(FeederId feeder, TimePoint since) const {
-  const std::chrono::duration<double> window(
-      state_.get_history().settings.back()->settings.overfrequency_reclose_s);
-  return breakers_.is_reclosed_on_overfrequency(feeder, since,
-                                                std::chrono::duration_cast<Duration>(window));
-}
-
-CloseCause OpeningEstimator::find_close_cause(FeederId feeder, const FeederCommand& command,
-                                              const CommandedShed& shed) const {
+bool OpeningEstimator::has_reclosed(FeederId feeder, const FeederCommand& command) const {
   const PointRecord& point = get_point(feeder);
-  const bool has_cycled = point.is_closed && point.opened_at >= command.issued_at;
-  const bool has_closed_later = std::min(point.reclosed_at, point.closed_at) > command.expires_at;
-  const bool is_early = point.reclosed_at <= command.issued_at + parameters_.min_restoration_time;
-  // In a gap the element can have returned, so any close can be a restoration.
-  if (!shed.has_telemetry_gap) {
-    // An opening after the command's expiry has another cause.
-    if (shed.has_lost_supply && (point.is_closed || has_closed_later) &&
-        is_reclosed_on_overfrequency(feeder, command.issued_at)) {
-      return CloseCause::overfrequency;
-    }
-    // A close that comes with the return of a lost element is a restoration, and at a high
-    // frequency it is the substation's.
-    if (has_cycled && is_early &&
-        shed.outage_measured_at > point.reclosed_at + timing::trip_deadline &&
-        telemetry_.find_point({PointKind::frequency, point.substation})->value <
-            parameters_.max_recloser_frequency_pu * telemetry_.get_model().frequency.nominal_hz) {
-      return CloseCause::recloser;
-    }
-  }
-  if (has_closed_later) {
-    return shed.has_telemetry_gap || shed.is_manual || !is_early ? CloseCause::restoration
-                                                                 : CloseCause::unknown;
-  }
-  if (command.has_outcome(TripOutcome::tripped) &&
-      breakers_.is_shown_closed(feeder, command.expires_at)) {
-    return CloseCause::restoration;
-  }
-  return has_cycled ? CloseCause::unknown : CloseCause::none;
+  return (point.is_closed && point.opened_at >= command.issued_at) ||
+         breakers_.was_closed_since(feeder, command.expires_at);
 }
 
 bool OpeningEstimator::is_result_pending(FeederId feeder, const FeederCommand& command,
-                                         const CommandedShed& shed, TimePoint now) const {
+                                         TimePoint now) const {
   // After a gap, a position is evidence only once the rest of the state has been reported too.
   const TimePoint resumed_at = nodes_.get_resumption_time(get_point(feeder).substation);
-  const Duration min_gap_end = shed.has_telemetry_gap ? 0s : parameters_.min_restoration_time;
-  const bool is_catching_up =
-      resumed_at > command.issued_at + min_gap_end && now < resumed_at + timing::telemetry_period;
+  const bool is_catching_up = resumed_at > command.issued_at + parameters_.min_restoration_time &&
+                              now < resumed_at + timing::telemetry_period;
   // A breaker that is reported to have failed can still open until its command ends.
   const TimePoint opened_by = command.expires_at + timing::breaker_time;
   const bool may_open_late = command.has_outcome(TripOutcome::breaker_failed) &&

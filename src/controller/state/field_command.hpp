@@ -75,6 +75,8 @@ struct FieldCommand {
   std::vector<FeederId> forced_feeders;
   /// From this time on, no controller gives an order for the command.
   std::optional<TimePoint> cancelled_at;
+  /// See ShedManually::is_relief.
+  bool is_relief = false;
 
   /// As operators see it: one of command_state_names, "waiting" or "cancelled".
   std::string_view get_state_name() const {
@@ -94,7 +96,7 @@ struct FieldCommand {
     return found != confirmed_openings.end() ? found->second : no_opening_id;
   }
   RAS_FIELDS(id, kind, decided_at, zone, requested_mw, outcome, confirmed_openings, forced_feeders,
-             cancelled_at)
+             cancelled_at, is_relief)
 };
 
 }  // namespace ras

@@ -5,6 +5,7 @@
 
 #include "controller/state/ended_sessions.hpp"
 #include "controller/state/expired_model.hpp"
+#include "controller/state/loop_action.hpp"
 #include "controller/state/model_revision.hpp"
 #include "controller/state/records.hpp"
 #include "scheme/protocol/episode.hpp"
@@ -16,7 +17,7 @@ namespace ras {
 struct History {
   /// Real and test events, in detection order. Only insert_event may add one.
   std::vector<EventPointer> events;
-  /// Under-frequency and manual trips, oldest first.
+  /// The trips that name no event, oldest first.
   std::shared_ptr<const std::vector<TripRecord>> other_trips =
       std::make_shared<const std::vector<TripRecord>>();
   /// The recent versions, and the tables of retained episodes; oldest first.
@@ -47,6 +48,8 @@ struct History {
   /// In the order of UncommandedOpening::opened_at, and then of the feeders.
   std::shared_ptr<const std::vector<StoredOpening>> uncommanded_openings =
       std::make_shared<const std::vector<StoredOpening>>();
+  /// Oldest first. Their trips are among other_trips.
+  std::deque<std::shared_ptr<const LoopAction>> loop_actions;
 
   /// Returns the event's index in events.
   std::size_t insert_event(EventPointer event);
@@ -90,7 +93,7 @@ struct History {
 
   RAS_FIELDS(events, other_trips, tables, default_table, settings, actions, models, ended_sessions,
              id, silences, expired_models, episode_timing, format_level, upgrade_hold,
-             uncommanded_openings)
+             uncommanded_openings, loop_actions)
 };
 
 }  // namespace ras

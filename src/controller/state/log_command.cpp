@@ -102,6 +102,9 @@ std::optional<TripOrder> find_trip_order(const LogCommand& command) {
   if (const auto* const makeup = std::get_if<CommitMakeup>(&command)) {
     return makeup->order;
   }
+  if (const auto* const loop = std::get_if<CommitLoopAction>(&command)) {
+    return loop->action.order;
+  }
   const auto* const accepted = std::get_if<CommitOperatorRequest>(&command);
   return accepted != nullptr && std::holds_alternative<ShedManually>(accepted->request.command)
              ? std::optional(make_manual_shed_order(*accepted))
@@ -112,7 +115,9 @@ FormatLevel get_required_format_level(const OperatorCommand& command) {
   const auto* const model_change = std::get_if<ChangeModel>(&command);
   const auto* const change =
       model_change != nullptr ? &model_change->settings : std::get_if<ChangeSettings>(&command);
-  if (change != nullptr && needs_level_1(change->settings)) {
+  const auto* const shed = std::get_if<ShedManually>(&command);
+  if ((change != nullptr && needs_level_1(change->settings)) ||
+      (shed != nullptr && shed->is_relief)) {
     return FormatLevel::level_1;
   }
   // The alternatives that follow these need level_1.

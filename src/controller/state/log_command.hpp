@@ -2,6 +2,7 @@
 
 // The payloads of the replicated log.
 
+#include "controller/state/loop_action.hpp"
 #include "controller/state/records.hpp"
 #include "scheme/protocol/episode.hpp"
 
@@ -37,25 +38,7 @@ struct RecordTrips {
   RAS_FIELDS(events, trips, unverified_events, proposed_at, open_targets, statements)
 };
 
-/// Feeders to open on the controllers' initiative: a make-up or a manual shed.
-struct TripOrder {
-  TripCause cause = TripCause::makeup;
-  std::vector<FeederId> feeders;
-  TimePoint issued_at{};
-  TimePoint expires_at{};
-  /// Make-up only: the episode's latest event, and its version.
-  std::optional<EventRecord> event;
-  Version version = default_version;
-  /// Manual shed only: the operator's request.
-  std::string request_id;
-  /// See BreakerOrder::min_frequency_hz.
-  float min_frequency_hz = 0;
-
-  RAS_FIELDS(cause, feeders, issued_at, expires_at, event, version, removed_field, request_id,
-             min_frequency_hz)
-};
-
-/// An order of the closed loop, which may be empty, and for an episode the loop's verdict.
+/// An episode's verdict, a further order of a manual shed, or at level_0 a loop's order.
 struct CommitMakeup {
   /// In a log of release 0.1, in place of previous_order_at: how many feeders the episode had
   /// excluded or ordered.
@@ -136,10 +119,20 @@ struct RecordBreakerHealth {
   RAS_FIELDS(failed_at, cleared_at)
 };
 
+struct CommitLoopAction {
+  /// Its ID is assigned at the commit.
+  LoopAction action;
+  /// See CommitMakeup::previous_order_at.
+  TimePoint previous_order_at{};
+
+  RAS_FIELDS(action, previous_order_at)
+};
+
 /// The index of an alternative is stored: append only.
-using LogCommand = std::variant<CommitTable, RecordTrips, CommitMakeup, RecordClosedFeeders,
-                                CommitOperatorRequest, RecordCommandOutcome, RemoveAcknowledgement,
-                                RefuseOperatorRequest, RaiseFormatLevel, RecordBreakerHealth>;
+using LogCommand =
+    std::variant<CommitTable, RecordTrips, CommitMakeup, RecordClosedFeeders, CommitOperatorRequest,
+                 RecordCommandOutcome, RemoveAcknowledgement, RefuseOperatorRequest,
+                 RaiseFormatLevel, RecordBreakerHealth, CommitLoopAction>;
 
 /// The order that an accepted manual shed gives.
 TripOrder make_manual_shed_order(const CommitOperatorRequest& command);

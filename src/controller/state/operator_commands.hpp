@@ -46,8 +46,10 @@ struct ShedManually {
   std::optional<ZoneId> zone;
   /// The previewed selection, in ascending order. If it is empty, the leader selects.
   std::vector<FeederId> feeders;
+  /// The feeders relieve an overload, so no priority applies, and no other replaces one that fails.
+  bool is_relief = false;
 
-  RAS_FIELDS(load_mw, zone, feeders)
+  RAS_FIELDS(load_mw, zone, feeders, is_relief)
 };
 
 /// Recloses the feeders that the scheme has opened. One that names feeders covers only those.

@@ -139,6 +139,22 @@ void ReplicatedState::apply(const CommitMakeup& command, StateChanges& changes) 
   }
 }
 
+void ReplicatedState::apply(const CommitLoopAction& command, StateChanges& changes) {
+  if (!is_plan_current({.previous_order_at = command.previous_order_at})) {
+    return;
+  }
+  auto& actions = history_.loop_actions;
+  LoopAction action = command.action;
+  action.id = actions.empty() ? 1 : actions.back()->id + 1;
+  add_trip_order(action.order);
+  increment_shed_revision(action.order.issued_at);
+  changes.makeup = action.order;
+  actions.push_back(std::make_shared<const LoopAction>(std::move(action)));
+  if (actions.size() > limits_.event_count) {
+    actions.pop_front();
+  }
+}
+
 void ReplicatedState::apply(const RecordClosedFeeders& command, StateChanges& /*changes*/) {
   for (const auto& [feeder, time] : command.closed_at) {
     ledger_.record_closed(feeder, time);
@@ -177,8 +193,10 @@ void ReplicatedState::add_trip_order(const TripOrder& order) {
   });
   orders_.trips.push_back(order);
   for (const FeederId feeder : order.event ? std::span<const FeederId>{} : order.feeders) {
-    ledger_.record_target(
-        {.feeder = feeder, .cause = order.cause, .commanded_at = order.issued_at});
+    ledger_.record_target({.feeder = feeder,
+                           .version = order.version,
+                           .cause = order.cause,
+                           .commanded_at = order.issued_at});
   }
 }
 

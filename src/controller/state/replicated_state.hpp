@@ -103,6 +103,7 @@ class ReplicatedState {
   void apply(const CommitTable& command, StateChanges& changes);
   void apply(const RecordTrips& command, StateChanges& changes);
   void apply(const CommitMakeup& command, StateChanges& changes);
+  void apply(const CommitLoopAction& command, StateChanges& changes);
   void apply(const RecordClosedFeeders& command, StateChanges& changes);
   void apply(const RemoveAcknowledgement& command, StateChanges& changes);
   void apply(const CommitOperatorRequest& command, StateChanges& changes);

@@ -20,6 +20,7 @@ FieldCommand start_field_command(const CommitOperatorRequest& command, std::uint
     started.kind = FieldCommandKind::manual_shed;
     started.zone = shed->zone;
     started.requested_mw = shed->load_mw;
+    started.is_relief = shed->is_relief;
   } else if (const auto* const restoration =
                  std::get_if<RestoreFeeders>(&command.request.command)) {
     started.kind = FieldCommandKind::restoration;

@@ -17,6 +17,8 @@ struct EpisodeSummary {
   std::vector<FeederId> tripped_feeders;
   std::vector<FeederId> excluded_feeders;
   std::vector<FeederId> makeup_feeders;
+  /// Those of makeup_feeders that have a record of a failure, and no event.
+  std::vector<FeederId> failed_replacements;
   double tripped_mw = 0;
   std::vector<CarriedEvent> carried_events;
   /// For each of events: the table's whole entry, with the carried events.

@@ -1,0 +1,181 @@
+// The replacement loop: which commands have failed, and how much load that leaves connected.
+
+#include "controller/backup_shed/replacement_loop.hpp"
+
+#include <ranges>
+
+#include "arming/optimization/makeup.hpp"
+#include "controller/backup_shed/shed_account.hpp"
+#include "controller/backup_shed/shed_state.hpp"
+#include "controller/estimation/state_estimator.hpp"
+#include "controller/state/feeder_set.hpp"
+#include "controller/state/prefix_entry.hpp"
+#include "scheme/protocol/handover.hpp"
+
+namespace ras {
+namespace {
+
+/// Whether the substations can have counted a loss for the episode's entry that the history lacks.
+bool has_uncommitted_loss(const EventRegistry& registry, const ShedDemand& demand) {
+  return std::ranges::any_of(registry.list_uncommitted_loss_times(), [&](TimePoint lost_at) {
+    return lost_at >= demand.table->image.id.snapshot_time &&
+           lost_at <= demand.episode.back()->record.detected_at;
+  });
+}
+
+/// Whether a substation has opened a feeder on the episode's version that its stored entry lacks.
+/// The substations then knew other events than the history, and had other targets.
+bool is_entry_contradicted(const ShedDemand& demand) {
+  return !demand.action && std::ranges::any_of(demand.commands, [&](const auto& item) {
+    const auto& trip = item.second.confirmation;
+    const StoredEvent& latest = *demand.episode.back();
+    return trip && trip->cause == TripCause::table && trip->version == latest.entry.table.version &&
+           !std::ranges::binary_search(latest.entry.feeders, item.first) &&
+           !std::ranges::binary_search(latest.carried_feeders, item.first);
+  });
+}
+
+/// The present load of the closed feeders, as a share of the table's; at most 1. A dip at the time
+/// of the trips has ended by now, whereas a fall of the load has made the entry's feeders too
+/// small.
+double measure_load_share(const ControllerContext& context, const TableDetails& details,
+                          TimePoint now) {
+  double table_mw = 0;
+  double present_mw = 0;
+  for (FeederId feeder = 0; feeder < context.model.feeders.size(); ++feeder) {
+    const double load_mw = get_total_mw(details, {&feeder, 1});
+    if (load_mw > 0 && context.estimator.breakers.is_closed(feeder) &&
+        context.estimator.nodes.is_live(context.model.get_feeder_substation(feeder), now)) {
+      table_mw += load_mw;
+      present_mw += context.estimator.breakers.get_load_mw(feeder);
+    }
+  }
+  return present_mw < table_mw ? present_mw / table_mw : 1;
+}
+
+Shortfall measure_shortfall(const ControllerContext& context, Shortfall shortfall,
+                            std::span<const ShedDemand> demands, InfeedMeter& infeed_meter,
+                            std::map<FeederId, double>& connected_mw, TimePoint now) {
+  const ShedDemand& demand = shortfall.demand;
+  const ShedAccount account =
+      compute_shed_account(context, demand, demands, *shortfall.details, now);
+  auto shares = infeed_meter.measure_connected_shares(
+      demand, unite_feeders(account.pending_feeders, account.unknown_feeders), now);
+  shortfall.missing_mw = demand.required_mw - demand.carried_surplus_mw;
+  // An operator asks for measured MW.
+  const double load_share =
+      demand.action ? 0 : measure_load_share(context, *shortfall.details, now);
+  shortfall.is_replaceable =
+      !demand.action && load_share < 1 - max_shed_error &&
+      now <= demand.episode.back()->record.detected_at + get_replacement_timeout();
+  const bool has_other_targets = is_entry_contradicted(demand);
+  for (const Opening& opening : account.openings) {
+    const FeederId feeder = opening.feeder;
+    const double table_mw = get_total_mw(*shortfall.details, {&feeder, 1});
+    if (opening.has_opened()) {
+      shortfall.missing_mw -= std::max(load_share * table_mw, opening.removed.upper_mw);
+      continue;
+    }
+    const FeederCommand& command = demand.commands.at(feeder);
+    const bool was_selected = !has_other_targets || command.confirmation;
+    const double share = opening.has_failed() && was_selected     ? 1
+                         : opening.state == OpeningState::unknown ? shares[feeder]
+                                                                  : 0;
+    const double load_mw =
+        table_mw != 0 ? table_mw : context.estimator.breakers.get_load_mw(feeder);
+    shortfall.missing_mw -= (1 - share) * load_mw;
+    connected_mw[feeder] = opening.has_failed() ? opening.connected_mw : share * table_mw;
+    if (share > 0) {
+      (share == 1 ? shortfall.failed_feeders : shortfall.suspect_feeders).push_back(feeder);
+      if (now <= command.issued_at + get_replacement_timeout()) {
+        shortfall.is_replaceable = true;
+      } else if (demand.last_order_at <= command.issued_at) {
+        shortfall.expired_mw += share * load_mw;
+      }
+    }
+  }
+  return shortfall;
+}
+
+/// Credits each MW that has opened on no demand's command, or beyond an episode's entry, to one
+/// episode. An operator asks for an amount on top of whatever else opens.
+void credit_other_openings(const ControllerContext& context, std::span<const ShedDemand> demands,
+                           Shortfalls& shortfalls, TimePoint now) {
+  auto episodes = shortfalls.items | std::views::filter([](const Shortfall& shortfall) {
+                    return !shortfall.demand.action;
+                  });
+  if (std::ranges::none_of(episodes, [](const Shortfall& item) { return item.missing_mw > 0; })) {
+    return;
+  }
+  std::multimap<TimePoint, double> credits_mw;
+  for (const Opening& opening : context.estimator.openings.list_uncommanded_openings(
+           list_commanded_sheds(demands), *episodes.front().details,
+           episodes.front().demand.started_at, now)) {
+    // A target is counted as shed already, but for its connected load.
+    const auto connected = shortfalls.connected_mw.find(opening.feeder);
+    const bool is_target = !opening.has_opened() && connected != shortfalls.connected_mw.end();
+    credits_mw.emplace(opening.opened_at, is_target ? connected->second : opening.removed.upper_mw);
+  }
+  for (const Shortfall& shortfall : episodes) {
+    credits_mw.emplace(shortfall.demand.last_command_at, -shortfall.missing_mw);
+  }
+  for (Shortfall& shortfall : episodes) {
+    for (auto& [time, credit_mw] : credits_mw) {
+      const double share_mw = time < shortfall.demand.table->image.id.snapshot_time
+                                  ? 0
+                                  : std::max(0.0, std::min(credit_mw, shortfall.missing_mw));
+      credit_mw -= share_mw;
+      shortfall.missing_mw -= share_mw;
+    }
+  }
+}
+
+bool needs_plan(const EventRegistry& registry, const Shortfall& shortfall) {
+  const ShedDemand& demand = shortfall.demand;
+  if (demand.action) {
+    return !demand.action->field_command->is_relief &&
+           shortfall.missing_mw > max_shed_error * demand.required_mw;
+  }
+  return (shortfall.is_replaceable || !shortfall.failed_feeders.empty() ||
+          !shortfall.suspect_feeders.empty() || !demand.episode.back()->is_makeup_sufficient) &&
+         !has_uncommitted_loss(registry, demand);
+}
+
+}  // namespace
+
+Shortfalls find_shortfalls(const ControllerContext& context, const EventRegistry& registry,
+                           DetailsCache& details_cache, InfeedMeter& infeed_meter, TimePoint now) {
+  const std::vector<ShedDemand> demands = list_shed_demands(context, now);
+  Shortfalls shortfalls;
+  for (const ShedDemand& demand : demands) {
+    if (now < demand.ends_at && demand.table) {
+      shortfalls.items.push_back(
+          measure_shortfall(context, {demand, details_cache.get_details(*demand.table)}, demands,
+                            infeed_meter, shortfalls.connected_mw, now));
+    }
+  }
+  credit_other_openings(context, demands, shortfalls, now);
+  std::erase_if(shortfalls.items, [&](const Shortfall& shortfall) {
+    return now < shortfall.demand.started_at + timing::event_life ||
+           !needs_plan(registry, shortfall);
+  });
+  const History& history = context.get_history();
+  for (Shortfall& shortfall : shortfalls.items) {
+    const ShedDemand& demand = shortfall.demand;
+    if (demand.action) {
+      continue;
+    }
+    shortfall.has_lost_supply = std::ranges::any_of(demand.episode, [&](const EventPointer& event) {
+      const ContingencyId id = event->record.id.contingency;
+      return context.model.contingencies[id].kind != ContingencyKind::line ||
+             is_radial_supply(context, demand.table, id);
+    });
+    shortfall.top_up_feeders =
+        list_next_top_up(registry.get_log(), demand.episode.back()->record.detected_at,
+                         history.find_newest_table()->image.id,
+                         make_table_finder(history, context.state.get_decoded_tables()));
+  }
+  return shortfalls;
+}
+
+}  // namespace ras

@@ -97,8 +97,11 @@ void substitute_feeders(const GridModel& model, const LoadRatio& grid_ratio,
   for (FeederId feeder = 0; feeder < feeders.size() && grid_ratio.is_known(); ++feeder) {
     if (!feeders[feeder].is_trusted && feeders[feeder].is_closed) {
       const LoadRatio& zone_ratio = zone_ratios[model.get_feeder_zone(feeder)];
-      feeders[feeder].mw =
+      const float scaled_mw =
           (zone_ratio.is_known() ? zone_ratio : grid_ratio).scale(model.feeders[feeder].load_mw);
+      // The loss of the EMS leaves too few meters to show that a load has fallen.
+      feeders[feeder].mw =
+          model.has_node_at_feeder(feeder) ? scaled_mw : std::max(scaled_mw, feeders[feeder].mw);
     }
   }
 }

@@ -71,6 +71,8 @@ so every stored record already has its right meaning.
 | `TableHeader` | Nothing. `default_state` already has the default's shed. | 0 |
 | `Confirmation`, `LossHistory`, `RecordTrips`, `StoredEvent`, journal | They carry `EventRecord`, so only their limits change. A manual shed's record is derived in `apply` from its committed request, at L. `LossHistory` omits surpluses for a node whose level is unknown. | |
 
+As built, `BalanceNotice` is only a type in the header, exports keep the old type, and a manual shed is a member of the detectors' reports: see [signed-balance.md](signed-balance.md).
+
 **Gating.** A detector sends steps and surpluses only while the table that it names has level L, or, with no table, while `get_format_level()` is L. That is 0 from its start until its first table.
 Otherwise it reports as before. Controllers send a manual shed's notice at committed level L. The winning table's level selects the rule.
 

@@ -5,8 +5,7 @@
 The entry rule knows only losses of supply. Manual sheds, lost exports, returns and the local default's shed use the same frequency band, and no budget sees them.
 The target is one invariant: every known change of the balance is a signed record in the event log, and the rule spends one budget on their sum.
 
-Signed records make a prefix's level fall whenever a surplus arrives, and so does counting a tripped unit once. Both therefore need a level that cannot fall. That part is built, with one
-correction to the default's budget. **The signed records are not built**; the last section says what they need.
+Signed records make a prefix's level fall whenever a surplus arrives, and so does counting a tripped unit once. Both therefore need a level that cannot fall.
 
 ## The running maximum
 
@@ -50,15 +49,25 @@ no harm, and no gain; the directed tests show the gains.
 | Under the first stage; over the upper limit; overloaded | 54; 0; 35 | 54; 0; 35 |
 | MW shed | 141,293 | 141,298 |
 
+## The signed records
+
+Each record states an element's power before and after a change, and `EpisodeBalance` folds the records of one element into a series.
+
+| question | options | choice |
+| --- | --- | --- |
+| Does a surplus lower the level? | The plain signed sum does. But generators back off for a manual shed within seconds, as they do for a line's relief. And a supply's return can coincide with the closing of its feeders, after which another loss would shed too little. | No. A surplus uses only the storm budget. A return cancels only its own element's next loss, and the substations open again what has been closed since. |
+| When does a run-down get its branch relief? | At `min_power_kw`: that can be 0 for a small unit, so a first step would open the whole entry. Never: a step 200 ms before the opening would cost the relief. | At the opening. Its own entry can then add to what the steps took from the balance list, so that set must fit the budget. |
+| How does a manual shed reach the rule? | The format plan made it a record in every event log. Each reader of a log indexes the model by the contingency, and substations that differ on that record would differ on the entry. | The detectors state its load in their reports, so the preferred report decides, and the history has it. Two controllers must announce it, so that one stolen key cannot withhold relief. |
+| How does an export use the budget? | Ending the assurance of every set with an export would withhold relief in sets that the table has verified, since the bound is loose. | The table lists the sets that it has alarmed for an export. Only those lose their assurance. |
+| Where does a larger loss start? | At the table's value, meter noise would change every entry. | Above 105% plus the governor's response, and then from the table's value. |
+| Which relief waits for the events in flight? | All of it: every line would trip at 85 ms, with 15 ms of slack. | Only where two more events could exceed the budget, and never the first three events on a quiet grid. |
+
+Two records of one element within 1 s used to be one loss. An opening can follow a step at once, so they must now also be of one kind. The series takes the lower of two levels, so the two detectors' overlapping steps do no harm.
+
 ## Not built
 
-[format-plan.md](format-plan.md), section 1, has the fields. Format 4 is taken, so the signed columns need the next one.
-
-| fault | what it needs |
+| fault | why |
 | --- | --- |
-| A manual shed, then lines on the same table | The controllers send its record in a `BalanceNotice`. `extend_entry` takes the prefix's summed surplus beside `other_supply`, and adds it to `bound_surplus`. A prefix with a surplus is never assured. The audit and both oracles must read such records. |
-| An export and a line's relief | The same, from the detector's negative power. `bound_surplus` is an upper bound, so it can withhold in a set that the table calls verified: `list_overfrequency_cases` must alarm every set that the rule withholds in. If the line comes first, only the reclose helps. |
-| The default's shed after a table's snapshot | A record of that shed for the table's episode. Keeping the episode on the default instead shed 133 MW for 129. |
-| An earlier event that arrives later | Hold a table's relief as the default's quota is held, where the budget could bind. The audit's alternative entries then narrow. |
-| Events around a partition | Not diagnosed. |
-| A measured surplus in a table's headroom | A change of the planner alone. |
+| The default's shed after a table's snapshot | The next event would have to shed less by the default's excess. No node knows which feeders the default has opened elsewhere, and those can be the very ones that the table selects next. A credit would then count them twice, and turn too much shed into too little. |
+| Events around a partition | Diagnosed: it is not the closed feeders. A site that had missed three tables shed 53.5 MW on an old one, whose headroom was spent. The next event, 52 ms later, added 45 MW on a table whose entry for both is 63 MW. It needs a negative top-up, and so an entry that depends on another version. |
+| A measured surplus in a table's headroom | SURPLUS |

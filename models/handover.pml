@@ -7,6 +7,8 @@
  * partition has cut off names any table that is still in use. The operator may reverse the order of
  * the feeders, and may restore them.
  *
+ * The model has one zone. Each zone of the product applies this rule to its own feeders.
+ *
  * Properties: no loss uses a table that has a restored loss open. The open feeders are as many as the
  * losses, plus at most the withdrawn headroom. That holds across a change of the order, and
  * missed or expired tables. The exception is a loss that has used a table from before a reclose.

@@ -100,6 +100,7 @@ class TableCalculation {
     add_storm_budget(draft, limits_, safe_surplus_mw, computed.table.common);
     if (options_.uses_level_1_rule) {
       add_signed_balance(model_, settings_, order, balance_, limits_, computed.table.common);
+      assign_balance_loads(computed.table);
     }
     remove_unused_units(computed.table.common);
     describe_state(details);

@@ -141,7 +141,7 @@ void ControllerCluster::run_controller(std::uint32_t index) {
   }
   for (OutgoingMessage& outgoing : output.messages) {
     if (const auto* const shed = std::get_if<ManualShedNotice>(&outgoing.message)) {
-      manual_sheds_.add_notice(*shed, get_now());
+      manual_sheds_.add_notice(index, *shed);
     }
     route_message(index, std::move(outgoing));
   }

@@ -134,7 +134,7 @@ class ControllerCluster : public testing::Test {
   std::multimap<Duration, PeerDatagram> in_flight_;
   std::map<ContingencyId, std::uint32_t> sequences_;
   /// As a detector keeps them.
-  ManualSheds manual_sheds_;
+  ManualSheds manual_sheds_{controller_count};
   EventLog events_{[](TimePoint /*detected_at*/) { return TableId{}; }};
   std::uint64_t start_count_ = 0;
   std::uint64_t request_count_ = 0;

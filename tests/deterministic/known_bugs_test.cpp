@@ -23,8 +23,8 @@ std::size_t count_violations(std::string_view rule, std::string_view scenario,
 
 // A site that is cut off from the tables names an old version. The other site hears of that event
 // after 80 ms, and only then can send the top-up for its own event.
-TEST(KnownBug, TopUpForSimultaneousEventsOnTwoVersionsTripsOnTime) {
-  EXPECT_KNOWN_BUG(count_violations("P2 trip deadline", R"(
+TEST(Handover, TopUpForSimultaneousEventsOnTwoVersionsTripsOnTime) {
+  EXPECT_EQ(count_violations("P2 trip deadline", R"(
 duration_s = 16
 seed = 40000397
 network = {extreme_delay_percent = 100}
@@ -34,12 +34,13 @@ step = [
   {at_s = 8.011, action = "partition", nodes = ["all"], from = ["zone:0"], one_way = true},
   {at_s = 8.115, action = "trip", contingencies = [3]},
   {at_s = 12.554, action = "trip", contingencies = [4, 1], offsets_ms = [0, 0.5]},
-])") == 0);
+])"),
+            0);
 }
 
 // The same with no fault: the second table covers the first event, and the load has changed.
-TEST(KnownBug, TopUpAcrossAChangeOfTableTripsOnTime) {
-  EXPECT_KNOWN_BUG(count_violations("P2 trip deadline", R"(
+TEST(Handover, TopUpAcrossAChangeOfTableTripsOnTime) {
+  EXPECT_EQ(count_violations("P2 trip deadline", R"(
 duration_s = 11
 seed = 7163
 network = {loss_percent = 1, loss_burst_ms = 100, delay_ms = [80, 80]}
@@ -48,7 +49,8 @@ step = [
   {at_s = 4.6058, action = "trip", contingencies = [9], mode = "from_end"},
   {at_s = 7.9838, action = "trip", contingencies = [2]},
   {at_s = 8.0208, action = "trip", contingencies = [4], mode = "to_end"},
-])") == 0);
+])"),
+            0);
 }
 
 // The first event opens nothing, so only its detectors would report it. It gives the second event

@@ -89,14 +89,18 @@ TEST_F(SubstationTest, MissingTableTripsFromBitmapThenFetchesTheRest) {
   EXPECT_THAT(take_commands(), ElementsAre("4 table 6 1-1", "5 table 6 1-1"));
 }
 
-TEST_F(SubstationTest, BitmapAddsToAHeldTableOnlyIfItHasATopUp) {
-  EventNotice notice{
-      make_event(0, 5), {}, encode_target_bitmaps(5, std::vector<FeederId>{0, 4}, 99)[0]};
+// Contingency 0 was shed on version 4, which this substation has missed.
+TEST_F(SubstationTest, BitmapAddsToAHeldTableOnlyATopUpWithinItsEntry) {
+  advance_to(11s);
+  EventNotice notice{make_event(1, 5),
+                     {make_event(0, 4, 1500ms)},
+                     encode_target_bitmaps(5, std::vector<FeederId>{0, 1, 2, 4}, 99)[0]};
+  notice.episode.insert(notice.episode.begin(), make_event(2, 4, 2800ms));
   deliver(detector_a, notice);
-  EXPECT_THAT(take_commands(), ElementsAre("0 table 5 0-1"));
+  EXPECT_THAT(take_commands(), ElementsAre("1 table 5 1-1", "2 table 5 1-1"));
   notice.targets.has_top_up = true;
   deliver(detector_a, notice);
-  EXPECT_THAT(take_commands(), ElementsAre("4 table 5 0-1"));
+  EXPECT_THAT(take_commands(), ElementsAre("0 table 5 1-1"));
 }
 
 TEST_F(SubstationTest, LatePushIsRepairedOnlyAfterItsPacing) {
@@ -241,7 +245,7 @@ TEST_F(SubstationTest, DetectorCannotNameAnyFeederAsATopUp) {
   TargetBitmap bitmap = encode_target_bitmaps(5, std::vector<FeederId>{7}, 99)[0];
   bitmap.has_top_up = true;
   deliver({Role::detector, 2}, EventNotice{make_event(2, 5), {}, bitmap});
-  EXPECT_KNOWN_BUG(take_commands().empty());
+  EXPECT_THAT(take_commands(), IsEmpty());
 }
 
 /// The default lists feeders 0 to 8, so feeder 9 is protected or inhibited. Version 7 is active.
@@ -265,20 +269,48 @@ class BitmapGuard : public SubstationTest {
   }
 };
 
-TEST_F(BitmapGuard, TopUpOpensNoExcludedFeeder) {
+TEST_F(BitmapGuard, TopUpOpensNothingOutsideTheEntry) {
   deliver_bitmap(7);
-  EXPECT_THAT(take_commands(), ElementsAre("1 table 7 2-1"));
+  EXPECT_THAT(take_commands(), IsEmpty());
 }
 
-TEST_F(BitmapGuard, VersionThatCannotBeActiveOpensNoExcludedFeeder) {
+TEST_F(BitmapGuard, VersionThatCannotBeActiveOpensNothing) {
+  deliver_bitmap(8);
+  EXPECT_THAT(take_commands(), IsEmpty());
+}
+
+TEST_F(BitmapGuard, OtherTableInTheSlotOfAHeldOneOpensNothing) {
+  for (const Version version : {8, 7, 6}) {
+    EventRecord event = make_event(2, 7);
+    event.table = {event.table.snapshot_time, version, 99};
+    deliver(
+        {Role::detector, 2},
+        EventNotice{event, {}, encode_target_bitmaps(version, std::vector<FeederId>{1}, 99)[0]});
+    EXPECT_THAT(take_commands(), IsEmpty());
+    advance_to(now + 1100ms);
+  }
+}
+
+TEST_F(BitmapGuard, MissedVersionAfterALateSnapshotOpensItsTargets) {
+  TableImage image = make_image(8, make_table(8));
+  image.id.snapshot_time += 500ms;
+  advance_to(15'500ms);
+  deliver_image(image);
+  advance_to(18'100ms);
+  deliver_bitmap(9);
+  EXPECT_THAT(take_commands(), ElementsAre("1 table 9 2-1"));
+}
+
+TEST_F(BitmapGuard, MissedVersionOpensNoExcludedFeeder) {
+  advance_to(16'500ms);
   deliver_bitmap(8);
   EXPECT_THAT(take_commands(), ElementsAre("1 table 8 2-1"));
 }
 
-TEST_F(BitmapGuard, MissedVersionMayHaveArmedTheFeeder) {
+TEST_F(BitmapGuard, DetectorCannotNameAFeederWhileTheNextTableIsOverdue) {
   advance_to(16'500ms);
   deliver_bitmap(8);
-  EXPECT_THAT(take_commands(), ElementsAre("1 table 8 2-1", "9 table 8 2-1"));
+  EXPECT_KNOWN_BUG(take_commands().empty());
 }
 
 TEST_F(SubstationTest, ListedEventFromTheFutureNeverTrips) {

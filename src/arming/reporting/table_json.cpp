@@ -287,6 +287,9 @@ ArmingTable convert_table_from_json(const Json& document) {
   }
   ArmingTable table{parse_common(document.at("common"), document.at("zones").size())};
   std::ranges::transform(document.at("zones"), std::back_inserter(table.zones), parse_zone);
+  if (table.common.uses_running_maximum) {
+    assign_balance_loads(table);
+  }
   if (!decode_arming_table(make_table_image(table))) {
     throw InputError("table: an ID is out of range, or a list is out of order");
   }

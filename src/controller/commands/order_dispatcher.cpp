@@ -149,7 +149,7 @@ void OrderDispatcher::announce_manual_sheds(TimePoint now) {
   const History& history = context_.get_history();
   for (const TripOrder& order : context_.state.get_orders().trips) {
     if (order.cause != TripCause::manual || history.format_level < FormatLevel::level_1 ||
-        now >= order.expires_at || !has_started(order.issued_at, trip_follower_delay, now)) {
+        now >= order.expires_at) {
       continue;
     }
     if (const auto shed = history.find_action(order.request_id); shed && shed->result.load_mw > 0) {

@@ -188,7 +188,7 @@ bool Detector::process_message(const ReceivedMessage& received, TimePoint now) {
     return true;
   }
   if (const auto* const shed = std::get_if<ManualShedNotice>(&received.message)) {
-    manual_sheds_.add_notice(*shed, now);
+    manual_sheds_.add_notice(received.sender.index, *shed);
     return true;
   }
   if (std::holds_alternative<LossHistory>(received.message)) {

@@ -68,7 +68,7 @@ class Detector final : public FieldNode {
   /// Monotonic.
   Duration frequency_due_at_{};
   EventStamper stamper_{self_.index};
-  ManualSheds manual_sheds_;
+  ManualSheds manual_sheds_{layout_.controller_count};
   EventBroadcaster broadcaster_;
   ReportJournal journal_{confirmations_};
   TableServer table_server_{detector_repair_budget};

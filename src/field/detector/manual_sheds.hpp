@@ -3,7 +3,6 @@
 #include <map>
 
 #include "scheme/protocol/messages.hpp"
-#include "scheme/protocol/timing.hpp"
 
 namespace ras {
 
@@ -11,25 +10,16 @@ namespace ras {
 /// storm budget with one value, and none waits for a table that has measured them.
 class ManualSheds {
  public:
-  void add_notice(const ManualShedNotice& notice, TimePoint now) {
-    notices_.insert_or_assign(notice.command_id, notice);
-    std::erase_if(notices_, [&](const auto& item) {
-      return std::chrono::abs(now - item.second.issued_at) > 2 * timing::table_life;
-    });
-  }
+  explicit ManualSheds(std::uint32_t controller_count) : notices_(controller_count) {}
 
-  /// EventRecord::manual_shed_kw for an event on the table.
-  std::uint32_t sum_load_kw(const TableId& table) const {
-    std::uint64_t load_kw = 0;
-    for (const auto& [command_id, notice] : notices_) {
-      // A snapshot has only the orders that were committed by its time.
-      load_kw += notice.issued_at + timing::round_trip >= table.snapshot_time ? notice.load_kw : 0;
-    }
-    return table.version == default_version ? 0 : std::min<std::uint64_t>(load_kw, UINT32_MAX);
-  }
+  void add_notice(std::uint32_t controller, const ManualShedNotice& notice);
+  /// EventRecord::manual_shed_kw for an event on the table. It is the second highest of the sums
+  /// that the controllers state, so that no single one can withhold relief.
+  std::uint32_t sum_load_kw(const TableId& table) const;
 
  private:
-  std::map<std::uint64_t, ManualShedNotice> notices_;
+  /// By controller, and then by ManualShedNotice::command_id.
+  std::vector<std::map<std::uint64_t, ManualShedNotice>> notices_;
 };
 
 }  // namespace ras

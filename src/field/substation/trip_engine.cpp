@@ -4,7 +4,9 @@
 #include <ranges>
 #include <utility>
 
+#include "field/substation/target_guard.hpp"
 #include "scheme/protocol/balance_step.hpp"
+#include "scheme/protocol/handover.hpp"
 #include "scheme/protocol/target_bitmap.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/entry.hpp"
@@ -22,7 +24,7 @@ TripEngine::TripEngine(const SubstationContext& context, DefaultEngine& local_de
 void TripEngine::reserve_for_table(const CachedTable& table) {
   const std::size_t feeder_count = table.content->zones.front().feeders.size();
   selector_.reserve_buffers(reserved_event_count, feeder_count);
-  single_entry_.reserve(feeder_count);
+  entry_.reserve(feeder_count);
 }
 
 bool TripEngine::is_live(const EventRecord& event, TimePoint now) const {
@@ -47,22 +49,6 @@ bool TripEngine::needs_bitmap(const LiveEvent& live, const TargetBitmap& bitmap)
   return !live.is_done && !bitmap.bits.empty() && bitmap != live.bitmap &&
          (bitmap.has_top_up || std::ranges::count(std::views::keys(context_.tables.get_tables()),
                                                   bitmap.version, &TableId::version) == 0);
-}
-
-// Only the controllers' signature can lift a feeder's protection or inhibit. A substation that
-// has missed a table cannot tell whether they have, and must trust the detector.
-bool TripEngine::may_be_armed(FeederId feeder, const CachedTable* table, TimePoint now) const {
-  if (local_default_.is_sheddable(feeder)) {
-    return true;
-  }
-  if (table == nullptr) {
-    table = context_.tables.find_newest();
-    if (table == nullptr ||
-        now + timing::arrival_bound >= table->header.activation_time + timing::table_period) {
-      return true;
-    }
-  }
-  return std::ranges::binary_search(table->content->zones.front().feeders, feeder);
 }
 
 void TripEngine::add_notice(const EventNotice& notice, TimePoint now) {
@@ -175,13 +161,10 @@ bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool 
     }
     append_reclosed_feeders(*table, event.id.contingency);
     append_undone_trips(prefix);
+    append_top_up(live, prefix, *table);
     live.used_version = prefix.table.version;
-  }
-  for (const auto& [version, feeder] : live.bitmap_feeders) {
-    if (version == prefix.table.version && (table == nullptr || live.bitmap.has_top_up) &&
-        may_be_armed(feeder, table, now)) {
-      selection_.push_back(feeder);
-    }
+  } else {
+    append_bitmap_feeders(live, prefix.table, now);
   }
   command_selection(event, prefix.table.version, now);
   local_default_.record_loss(event, now);
@@ -264,6 +247,48 @@ bool TripEngine::is_held_until(TimePoint release_at, TimePoint now) {
   return true;
 }
 
+void TripEngine::append_top_up(const LiveEvent& live, const EventPrefix& prefix,
+                               const CachedTable& table) {
+  const TableFinder find_table = context_.tables.make_table_finder();
+  const TopUpSource source =
+      find_top_up_source(context_.events, prefix, *table.content, find_table);
+  if (source == TopUpSource::none && !live.bitmap.has_top_up) {
+    return;
+  }
+  // A top-up is part of the entry, and normally the open events have commanded all of that here.
+  selector_.select_entry(*table.content, prefix.events, entry_);
+  std::erase_if(entry_, [&](FeederId feeder) {
+    if (!context_.breakers.has_feeder(feeder) || std::ranges::count(selection_, feeder) > 0) {
+      return true;
+    }
+    const auto& last_trip = context_.breakers.get_last_trip(feeder);
+    return last_trip && last_trip->event && !is_covered(table.id, *last_trip->event);
+  });
+  if (entry_.empty()) {
+    return;
+  }
+  if (source == TopUpSource::own_zone) {
+    std::ranges::set_intersection(
+        list_targets(context_.events, prefix, *table.content, find_table).feeders, entry_,
+        std::back_inserter(selection_));
+  } else if (live.bitmap.has_top_up) {
+    std::ranges::copy_if(entry_, std::back_inserter(selection_), [&](FeederId feeder) {
+      return std::ranges::count(live.bitmap_feeders, std::pair(table.id.version, feeder)) > 0;
+    });
+  }
+}
+
+void TripEngine::append_bitmap_feeders(const LiveEvent& live, const TableId& table, TimePoint now) {
+  if (!may_have_missed_table(context_.tables, table, now)) {
+    return;
+  }
+  for (const auto& [version, feeder] : live.bitmap_feeders) {
+    if (version == table.version && is_known_sheddable(context_.tables, local_default_, feeder)) {
+      selection_.push_back(feeder);
+    }
+  }
+}
+
 // A supply that trips again after its return adds nothing to the entry, since the shed for its
 // first trip still stands. Where that has been reclosed, it is needed again.
 void TripEngine::append_undone_trips(const EventPrefix& prefix) {
@@ -300,9 +325,9 @@ void TripEngine::append_reclosed_feeders(const CachedTable& table, ContingencyId
                      table.id.snapshot_time - timing::arrival_bound)) {
       continue;
     }
-    select_feeders(common, table.content->zones.front(), {&contingency, 1}, single_entry_);
+    select_feeders(common, table.content->zones.front(), {&contingency, 1}, entry_);
     if ((last_trip->event->id.contingency == contingency && local_default_.is_sheddable(feeder)) ||
-        std::ranges::binary_search(single_entry_, feeder)) {
+        std::ranges::binary_search(entry_, feeder)) {
       selection_.push_back(feeder);
     }
   }

@@ -54,8 +54,6 @@ class TripEngine {
   bool is_live(const EventRecord& event, TimePoint now) const;
   LiveEvent& find_or_add_live_event(const EventRecord& report);
   bool needs_bitmap(const LiveEvent& live, const TargetBitmap& bitmap) const;
-  /// Whether an event's table, which is null if the substation lacks it, can arm the feeder.
-  bool may_be_armed(FeederId feeder, const CachedTable* table, TimePoint now) const;
   /// Returns whether the local default has acted.
   bool evaluate_event(LiveEvent& live, const EventRecord& event, bool is_degraded, TimePoint now);
   /// Commands or drops live.held_quota_kw once it is due. Returns whether it has commanded feeders.
@@ -68,6 +66,9 @@ class TripEngine {
   bool is_held(const EventPrefix& prefix, TimePoint now);
   bool is_held_until(TimePoint release_at, TimePoint now);
 
+  void append_top_up(const LiveEvent& live, const EventPrefix& prefix, const CachedTable& table);
+  /// For a substation that lacks the table.
+  void append_bitmap_feeders(const LiveEvent& live, const TableId& table, TimePoint now);
   void append_undone_trips(const EventPrefix& prefix);
   void append_reclosed_feeders(const CachedTable& table, ContingencyId contingency);
   void command_selection(const EventRecord& event, Version version, TimePoint now);
@@ -82,7 +83,7 @@ class TripEngine {
   // Reused buffers.
   TargetSelector selector_;
   std::vector<FeederId> selection_;
-  std::vector<FeederId> single_entry_;
+  std::vector<FeederId> entry_;
 };
 
 }  // namespace ras

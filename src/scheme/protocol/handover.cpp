@@ -1,7 +1,6 @@
 #include "scheme/protocol/handover.hpp"
 
 #include <map>
-#include <numeric>
 #include <ranges>
 
 #include "scheme/protocol/balance_step.hpp"
@@ -10,35 +9,53 @@
 namespace ras {
 namespace {
 
-/// Loads are in the balance units of the newest table that lists the feeder.
-using FeederLoads = std::map<FeederId, std::int64_t>;
+struct FeederLoad {
+  /// In the balance units of the newest table that lists the feeder.
+  std::int64_t load = 0;
+  ZoneId zone = 0;
+};
 
-/// The balance list of all zones in its order, with each feeder's load.
-std::vector<std::pair<FeederId, std::int64_t>> list_balance_loads(const ArmingTable& table) {
-  std::vector<std::pair<FeederId, std::int64_t>> list;
-  for (const ZoneSection& zone : table.zones) {
-    for (const ArmedFeeder& armed : zone.balance_feeders) {
-      list.emplace_back(zone.feeders[armed.feeder_index], armed.threshold);
+using FeederLoads = std::map<FeederId, FeederLoad>;
+using BalanceList = std::vector<std::pair<FeederId, FeederLoad>>;
+
+/// The balance list of the table's zones, in its order.
+BalanceList list_balance_loads(const ArmingTable& table) {
+  const bool has_loads = std::ranges::all_of(table.zones, [](const ZoneSection& zone) {
+    return zone.balance_loads.size() == zone.balance_feeders.size();
+  });
+  const auto derived_loads =
+      has_loads ? std::vector<std::vector<std::uint32_t>>() : compute_balance_loads(table);
+  std::vector<std::pair<std::uint32_t, BalanceList::value_type>> items;
+  for (std::size_t zone_index = 0; zone_index < table.zones.size(); ++zone_index) {
+    const ZoneSection& zone = table.zones[zone_index];
+    const std::vector<std::uint32_t>& loads =
+        has_loads ? zone.balance_loads : derived_loads[zone_index];
+    for (std::size_t index = 0; index < loads.size(); ++index) {
+      const auto [feeder_index, threshold] = zone.balance_feeders[index];
+      items.push_back({threshold, {zone.feeders[feeder_index], {loads[index], zone.zone}}});
     }
   }
-  std::ranges::stable_sort(list, {}, [](const auto& item) { return item.second; });
-  const auto& sizes = table.common.segment_sizes;
-  std::int64_t end = std::accumulate(sizes.begin(), sizes.end(), std::int64_t{0});
-  for (auto& [feeder, value] : list | std::views::reverse) {
-    const std::int64_t threshold = value;
-    value = std::max(std::exchange(end, threshold), threshold) - threshold;
-  }
-  return list;
-}
-
-std::int64_t sum_loads(const FeederLoads& loads) {
-  const auto values = loads | std::views::values;
-  return std::accumulate(values.begin(), values.end(), std::int64_t{0});
+  std::ranges::stable_sort(items, {}, [](const auto& item) { return item.first; });
+  const auto list = items | std::views::values;
+  return {list.begin(), list.end()};
 }
 
 FeederLoads subtract_loads(FeederLoads loads, const FeederLoads& removed) {
   std::erase_if(loads, [&](const auto& item) { return removed.contains(item.first); });
   return loads;
+}
+
+/// A bound on the load that the last count events add to their entry in all zones, in W.
+std::int64_t bound_added_load_w(const CommonSection& common, std::span<const EventRecord> events,
+                                std::size_t count) {
+  EpisodeBalance balance;
+  const auto bound_load = [&](std::span<const EventRecord> prefix) {
+    const EntryExtent extent = balance.evaluate_events(common, prefix);
+    return bound_entry_load(common, balance.get_members(), extent);
+  };
+  const std::int64_t load =
+      bound_load(events) - bound_load(events.first(std::max(events.size(), count) - count));
+  return std::clamp<std::int64_t>(load, 0, INT32_MAX) * common.unit_w;
 }
 
 /// The prefix of the event that precedes the last count events of prefix.
@@ -55,8 +72,12 @@ class OpenedFeeders {
 
   /// find_opened returns what an earlier prefix has opened, or nullopt if its table is not held.
   /// find_carried returns what find_opened assumes of the events on still earlier versions.
-  void add_carried_events(const EventLog& log, const auto& find_opened, const auto& find_carried) {
+  void add_carried_events(const EventLog& log, const TableFinder& find_table,
+                          const auto& find_opened, const auto& find_carried) {
     visit_earlier_versions(log, prefix_, [&](const EventPrefix& earlier, std::size_t count) {
+      if (carried_count_ == 0) {
+        max_growth_ = bound_growth(find_table(earlier.table), earlier, count);
+      }
       std::optional<FeederLoads> opened = find_opened(earlier);
       // For the events that it covers, the table has measured what is open.
       if (opened && earlier.events.size() > count) {
@@ -89,25 +110,61 @@ class OpenedFeeders {
     }
     const FeederLoads entry = list_entry_loads(count);
     const FeederLoads carried_entry = list_entry_loads(carried_count_);
-    opened.merge(subtract_loads(entry, carried_entry));
+    const FeederLoads added = subtract_loads(entry, carried_entry);
+    opened.insert(added.begin(), added.end());
     // The feeders beyond the balance level relieve a branch, so they go first.
     auto candidates = balance_list_;
     std::ranges::rotate(candidates, std::ranges::find_if_not(candidates, [&](const auto& item) {
                           return carried_entry.contains(item.first);
                         }));
-    std::int64_t missing = sum_loads(entry) - sum_loads(opened);
-    for (const auto& [feeder, load] : candidates) {
+    std::map<ZoneId, std::int64_t> missing_loads = sum_by_zone(entry);
+    const auto opened_loads = sum_by_zone(opened);
+    const auto reused_loads = sum_by_zone(subtract_loads(added, subtract_loads(added, carried_)));
+    for (auto& [zone, missing] : missing_loads) {
+      missing -= opened_loads.contains(zone) ? opened_loads.at(zone) : 0;
+      if (max_growth_) {
+        missing = std::min(
+            missing, *max_growth_ + (reused_loads.contains(zone) ? reused_loads.at(zone) : 0));
+      }
+    }
+    for (const auto& [feeder, item] : candidates) {
       if (carried_entry.contains(feeder) && !opened.contains(feeder)) {
-        if (2 * missing >= load) {
-          opened.emplace(feeder, load);
+        std::int64_t& missing = missing_loads[get_balance_zone(item)];
+        if (2 * missing >= item.load) {
+          opened.emplace(feeder, item);
         }
-        missing -= load;
+        missing -= item.load;
       }
     }
     return opened;
   }
 
  private:
+  ZoneId get_balance_zone(const FeederLoad& item) const {
+    return table_.common.uses_running_maximum ? item.zone : 0;
+  }
+
+  std::map<ZoneId, std::int64_t> sum_by_zone(const FeederLoads& loads) const {
+    std::map<ZoneId, std::int64_t> sums;
+    for (const FeederLoad& item : loads | std::views::values) {
+      sums[get_balance_zone(item)] += item.load;
+    }
+    return sums;
+  }
+
+  /// What this table's entry for the first count events exceeds their shed by, in all zones. The
+  /// last of them has the prefix earlier. nullopt unless both tables are held and state their unit.
+  std::optional<std::int64_t> bound_growth(const ArmingTable* earlier_table,
+                                           const EventPrefix& earlier, std::size_t count) const {
+    const CommonSection& common = table_.common;
+    if (earlier_table == nullptr || earlier_table->common.unit_w == 0 || common.unit_w == 0) {
+      return std::nullopt;
+    }
+    const std::int64_t growth_w = bound_added_load_w(common, prefix_.events.first(count), count) -
+                                  bound_added_load_w(earlier_table->common, earlier.events, count);
+    return std::max<std::int64_t>(0, growth_w) / common.unit_w;
+  }
+
   FeederLoads list_entry_loads(std::size_t count) const {
     const std::vector<FeederId> entry = list_entry_feeders(table_, prefix_.events.first(count));
     FeederLoads loads;
@@ -119,9 +176,10 @@ class OpenedFeeders {
 
   EventPrefix prefix_;
   const ArmingTable& table_;
-  std::vector<std::pair<FeederId, std::int64_t>> balance_list_;
+  BalanceList balance_list_;
   FeederLoads carried_;
   std::size_t carried_count_ = 0;
+  std::optional<std::int64_t> max_growth_;
 };
 
 std::vector<FeederId> list_handover_targets(const EventLog& log, const EventPrefix& prefix,
@@ -141,11 +199,11 @@ std::vector<FeederId> list_handover_targets(const EventLog& log, const EventPref
       return std::nullopt;
     }
     OpenedFeeders opened(earlier, *content);
-    opened.add_carried_events(log, find_entry, find_entry);
+    opened.add_carried_events(log, find_table, find_entry, find_entry);
     return opened.list_loads(earlier.events.size());
   };
   OpenedFeeders opened(prefix, table);
-  opened.add_carried_events(log, find_opened, find_entry);
+  opened.add_carried_events(log, find_table, find_opened, find_entry);
   const std::size_t count = prefix.events.size();
   const FeederLoads loads = subtract_loads(opened.list_loads(count), opened.list_loads(count - 1));
   const auto feeders = loads | std::views::keys;
@@ -153,6 +211,20 @@ std::vector<FeederId> list_handover_targets(const EventLog& log, const EventPref
 }
 
 }  // namespace
+
+TopUpSource find_top_up_source(const EventLog& log, const EventPrefix& prefix,
+                               const ArmingTable& table, const TableFinder& find_table) {
+  TopUpSource source = TopUpSource::none;
+  visit_earlier_versions(log, prefix, [&](const EventPrefix& earlier, std::size_t /*count*/) {
+    if (earlier.table.version != default_version) {
+      const ArmingTable* const content = find_table(earlier.table);
+      const bool is_local = content != nullptr && content->common.uses_running_maximum &&
+                            table.common.uses_running_maximum;
+      source = std::max(source, is_local ? TopUpSource::own_zone : TopUpSource::detector);
+    }
+  });
+  return source;
+}
 
 EventTargets list_targets(const EventLog& log, const EventPrefix& prefix, const ArmingTable& table,
                           const TableFinder& find_table) {

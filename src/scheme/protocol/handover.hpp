@@ -5,8 +5,15 @@
 // On one version that follows from the entry rule. A newer table can need more for the carried
 // events, or prefer other feeders, and what an event adds to it can be open already. The event then
 // also opens feeders of the carried events' part of the new entry, but only until the load is
-// reached. That takes all zones of both tables, so the detector computes them and substations read
-// them from its bitmap. See models/handover.pml.
+// reached. See models/handover.pml.
+//
+// Each zone reaches its own part of the entry, so a substation computes its top-up from the
+// sections that it holds. Relief that the newer table has only moved to another zone must not open
+// twice. So a zone adds at most what the event would open there again, plus the growth of the
+// carried events' load in all zones, which the common sections bound. journal/top-up.md has the
+// alternatives.
+//
+// A table of format level 0 has one balance for all zones, which only a detector can compute.
 
 #include "scheme/protocol/episode_entry.hpp"
 
@@ -19,8 +26,21 @@ struct EventTargets {
   bool has_top_up = false;
 };
 
+enum class TopUpSource : std::uint8_t {
+  /// The open events have used one version.
+  none,
+  own_zone,
+  /// One of their tables is missing, or is of format level 0.
+  detector,
+};
+
+/// For a substation. table is the content of prefix.table.
+TopUpSource find_top_up_source(const EventLog& log, const EventPrefix& prefix,
+                               const ArmingTable& table, const TableFinder& find_table);
+
 /// All that the last event of the prefix opens. table is the content of prefix.table. It and the
-/// results of find_table have every zone, and stay valid during the call.
+/// results of find_table stay valid during the call. They have every zone, or one if
+/// find_top_up_source returns TopUpSource::own_zone.
 EventTargets list_targets(const EventLog& log, const EventPrefix& prefix, const ArmingTable& table,
                           const TableFinder& find_table);
 

@@ -1,5 +1,9 @@
 #include "scheme/table/arming_table.hpp"
 
+#include <numeric>
+#include <ranges>
+#include <utility>
+
 namespace ras {
 
 void index_armed_feeders(ZoneSection& zone) {
@@ -19,6 +23,34 @@ void index_armed_feeders(ZoneSection& zone) {
     armed.feeder_index =
         std::ranges::lower_bound(zone.feeders, armed.feeder_index) - zone.feeders.begin();
   });
+}
+
+std::vector<std::vector<std::uint32_t>> compute_balance_loads(const ArmingTable& table) {
+  std::vector<std::vector<std::uint32_t>> loads(table.zones.size());
+  std::vector<std::uint32_t*> items;
+  for (std::size_t zone = 0; zone < loads.size(); ++zone) {
+    for (const ArmedFeeder& armed : table.zones[zone].balance_feeders) {
+      loads[zone].push_back(armed.threshold);
+    }
+    for (std::uint32_t& threshold : loads[zone]) {
+      items.push_back(&threshold);
+    }
+  }
+  std::ranges::stable_sort(items, {}, [](const std::uint32_t* threshold) { return *threshold; });
+  const auto& sizes = table.common.segment_sizes;
+  std::uint32_t end = std::accumulate(sizes.begin(), sizes.end(), 0U);
+  for (std::uint32_t* const item : items | std::views::reverse) {
+    const std::uint32_t threshold = *item;
+    *item = std::max(std::exchange(end, threshold), threshold) - threshold;
+  }
+  return loads;
+}
+
+void assign_balance_loads(ArmingTable& table) {
+  auto loads = compute_balance_loads(table);
+  for (std::size_t zone = 0; zone < loads.size(); ++zone) {
+    table.zones[zone].balance_loads = std::move(loads[zone]);
+  }
 }
 
 }  // namespace ras

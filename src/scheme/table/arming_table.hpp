@@ -192,6 +192,8 @@ struct ZoneSection {
   std::vector<ArmedFeeder> balance_feeders;
   /// In ascending order of id.
   std::vector<Constraint> constraints;
+  /// Parallel to balance_feeders, in balance units. Empty in the tables of format level 0.
+  std::vector<std::uint32_t> balance_loads;
 
   bool operator==(const ZoneSection&) const = default;
 };
@@ -207,5 +209,9 @@ struct ArmingTable {
 
   bool operator==(const ArmingTable&) const = default;
 };
+
+/// By zone: the values for ZoneSection::balance_loads, from the thresholds of all zones.
+std::vector<std::vector<std::uint32_t>> compute_balance_loads(const ArmingTable& table);
+void assign_balance_loads(ArmingTable& table);
 
 }  // namespace ras

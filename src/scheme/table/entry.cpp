@@ -103,26 +103,35 @@ class ActiveSet {
     return {level, level - passed_reserves};
   }
 
-  /// An upper bound on the load that the entry sheds beyond the lost supply.
-  std::int64_t bound_surplus(std::uint64_t min_depth) const {
+  /// An upper bound on the load that the entry sheds.
+  std::int64_t bound_shed(std::uint64_t min_depth) const {
     std::uint64_t depth = std::max(min_depth, compute_balance().depth);
-    std::int64_t surplus = common_.storm.shared_relief;
+    std::int64_t relief = common_.storm.shared_relief;
     for (auto member = relieved_.begin(); member != relieved_.end(); ++member) {
       if (!is_active(*member)) {
         continue;
       }
       const ContingencyRule& rule = common_.contingencies[*member];
-      surplus += std::int64_t{rule.relief} - (is_separated(*member) ? 0 : rule.supply);
+      relief += rule.relief;
       depth = std::max<std::uint64_t>(depth, rule.depth);
       if (std::find(relieved_.begin(), member, *member) == member) {
-        surplus +=
+        relief +=
             sum_storm_terms(2, *member) + sum_storm_terms(3, *member) - find_max_overlap(*member);
       }
     }
-    if (has_units_) {
-      surplus -= select_units().compute_assured_supply();
+    return relief + static_cast<std::int64_t>(depth);
+  }
+
+  /// The same, less the lost supply.
+  std::int64_t bound_surplus(std::uint64_t min_depth) const {
+    std::int64_t supply = other_supply_;
+    for (const ContingencyId id : relieved_) {
+      supply += is_active(id) && !is_separated(id) ? common_.contingencies[id].supply : 0;
     }
-    return surplus + static_cast<std::int64_t>(depth) - other_supply_;
+    if (has_units_) {
+      supply += select_units().compute_assured_supply();
+    }
+    return bound_shed(min_depth) - supply;
   }
 
   bool exceeds_generation_cap() const { return has_units_ && select_units().exceeds_cap(); }
@@ -415,6 +424,11 @@ EntryExtent extend_entry(const CommonSection& common, EntryExtent extent,
                                      balance.other_supply == 0 ? depth : compute_balance(0).depth);
   }
   return extent;
+}
+
+std::int64_t bound_entry_load(const CommonSection& common, std::span<const ContingencyId> prefix,
+                              const EntryExtent& extent) {
+  return ActiveSet(common, prefix.first(extent.relieved_count), false).bound_shed(extent.max_depth);
 }
 
 bool is_near_budget(const CommonSection& common, std::span<const ContingencyId> prefix,

@@ -46,6 +46,9 @@ EntryExtent extend_entry(const CommonSection& common, EntryExtent extent,
                          std::span<const ContingencyId> prefix, const PrefixBalance& balance = {});
 EntryExtent compute_entry_extent(const CommonSection& common,
                                  std::span<const ContingencyId> contingencies);
+/// The storm budget's upper bound on the load of the entry in all zones, in balance units.
+std::int64_t bound_entry_load(const CommonSection& common, std::span<const ContingencyId> prefix,
+                              const EntryExtent& extent);
 /// Whether two more events could take the prefix over the storm budget, unless it is one of the
 /// sets that a quiet grid assures. A substation then waits for the events in flight before its
 /// relief.

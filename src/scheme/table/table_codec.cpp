@@ -13,6 +13,7 @@ constexpr std::uint32_t radial_format_version = 3;
 constexpr std::uint32_t running_maximum_format_version = 4;
 /// Format 4, followed by the columns of unit_codec.hpp.
 constexpr std::uint32_t unit_format_version = 5;
+constexpr std::uint32_t zone_load_format_version = 2;
 
 enum CommonColumn : std::uint8_t {
   common_scalars,
@@ -49,6 +50,8 @@ enum ZoneColumn : std::uint8_t {
   term_sizes,
   term_members,
   term_weights,
+  // Format 2 adds each balance feeder's load, less the distance to the zone's next threshold.
+  balance_loads,
   zone_column_count,
 };
 
@@ -87,6 +90,11 @@ std::vector<ArmedFeeder> read_armed_feeders(ColumnReader& reader, std::int64_t f
     previous = armed;
   }
   return list;
+}
+
+/// Within a run of one zone in the balance list, this is the feeder's load.
+std::int64_t get_threshold_gap(const std::vector<ArmedFeeder>& list, std::size_t index) {
+  return index + 1 < list.size() ? list[index + 1].threshold - list[index].threshold : 0;
 }
 
 /// Sorted terms share leading members, so each member is stored as its difference from the same
@@ -287,11 +295,19 @@ Bytes encode_zone_section(const ZoneSection& zone) {
     append_terms(columns, zone_term_columns, constraint.terms);
     append_armed_feeders(columns, constraint.feeders);
   }
-  return encode_columns(columns);
+  if (zone.balance_loads.empty()) {
+    columns.resize(balance_loads);
+    return encode_columns(columns);
+  }
+  for (std::size_t index = 0; index < zone.balance_loads.size(); ++index) {
+    columns[balance_loads].push_back(zone.balance_loads[index] -
+                                     get_threshold_gap(zone.balance_feeders, index));
+  }
+  return encode_columns(columns, zone_load_format_version);
 }
 
 std::optional<ZoneSection> decode_zone_section(const CommonSection& common, ByteView bytes) {
-  ColumnReader reader(bytes, {zone_column_count});
+  ColumnReader reader(bytes, {balance_loads, zone_column_count});
   ZoneSection zone;
   zone.zone = reader.read(zone_counts, 0, 0, common.zone_count);
   zone.feeders.resize(reader.read_count(zone_counts, feeder_ids));
@@ -306,6 +322,12 @@ std::optional<ZoneSection> decode_zone_section(const CommonSection& common, Byte
     constraint.id = reader.read_ascending(constraint_ids, next_id, id_end);
     constraint.terms = read_terms(reader, zone_term_columns, std::ssize(common.contingencies));
     constraint.feeders = read_armed_feeders(reader, std::ssize(zone.feeders));
+  }
+  if (reader.get_format_version() >= zone_load_format_version) {
+    for (std::size_t index = 0; index < zone.balance_feeders.size(); ++index) {
+      zone.balance_loads.push_back(
+          reader.read(balance_loads, get_threshold_gap(zone.balance_feeders, index)));
+    }
   }
   return reader.is_complete() ? std::optional(std::move(zone)) : std::nullopt;
 }

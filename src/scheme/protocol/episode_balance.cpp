@@ -32,14 +32,19 @@ EntryExtent EpisodeBalance::evaluate_events(const CommonSection& common,
   members_.clear();
   manual_shed_kw_ = 0;
   has_late_member_ = false;
-  EntryExtent extent;
+  extent_ = {};
+  return append_events(common, events);
+}
+
+EntryExtent EpisodeBalance::append_events(const CommonSection& common,
+                                          std::span<const EventRecord> events) {
   for (const EventRecord& event : events) {
     add_event(common, event);
     if (common.uses_running_maximum ? !is_surplus_step(event) : &event == &events.back()) {
-      extent = extend_entry(common, extent, members_, compute_balance(common));
+      extent_ = extend_entry(common, extent_, members_, compute_balance(common));
     }
   }
-  return extent;
+  return extent_;
 }
 
 void EpisodeBalance::add_event(const CommonSection& common, const EventRecord& event) {

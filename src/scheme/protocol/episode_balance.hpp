@@ -18,6 +18,8 @@ class EpisodeBalance {
   void reserve_events(std::size_t event_count);
   /// Replaces the episode. events are in detection order.
   EntryExtent evaluate_events(const CommonSection& common, std::span<const EventRecord> events);
+  /// Continues the episode on the same section.
+  EntryExtent append_events(const CommonSection& common, std::span<const EventRecord> events);
 
   /// The contingencies that have opened with about the power that the table assumed, or more.
   std::span<const ContingencyId> get_members() const { return members_; }
@@ -43,6 +45,7 @@ class EpisodeBalance {
 
   std::vector<Series> series_;
   std::vector<ContingencyId> members_;
+  EntryExtent extent_;
   std::uint32_t manual_shed_kw_ = 0;
   bool has_late_member_ = false;
 };

@@ -55,11 +55,15 @@ void TargetSelector::reserve_buffers(std::size_t event_count, std::size_t feeder
 
 void TargetSelector::select_entry(const ArmingTable& table, std::span<const EventRecord> events,
                                   std::vector<FeederId>& entry) {
+  collect_entry(table, events, balance_.evaluate_events(table.common, events), entry);
+}
+
+void TargetSelector::collect_entry(const ArmingTable& table, std::span<const EventRecord> events,
+                                   const EntryExtent& extent, std::vector<FeederId>& entry) {
   entry.clear();
   if (events.empty()) {
     return;
   }
-  const EntryExtent extent = balance_.evaluate_events(table.common, events);
   for (const ZoneSection& zone : table.zones) {
     if (events.back().id.is_test) {
       select_test_feeders(table.common, zone, events.back().id.contingency, zone_entry_);
@@ -87,8 +91,10 @@ bool TargetSelector::is_relief_in_doubt(const CommonSection& common,
 void TargetSelector::select_added_feeders(const ArmingTable& table,
                                           std::span<const EventRecord> events, std::size_t count,
                                           std::vector<FeederId>& added) {
-  select_entry(table, events, added);
-  select_entry(table, events.first(std::max(events.size(), count) - count), earlier_entry_);
+  const std::size_t earlier_count = std::max(events.size(), count) - count;
+  select_entry(table, events.first(earlier_count), earlier_entry_);
+  collect_entry(table, events, balance_.append_events(table.common, events.subspan(earlier_count)),
+                added);
   remove_feeders(added, earlier_entry_);
 }
 

@@ -58,6 +58,9 @@ class TargetSelector {
   bool is_relief_in_doubt(const CommonSection& common, std::span<const EventRecord> events);
 
  private:
+  /// balance_ has evaluated the events, with the result extent.
+  void collect_entry(const ArmingTable& table, std::span<const EventRecord> events,
+                     const EntryExtent& extent, std::vector<FeederId>& entry);
   /// Replaces added with what the last count of the events add to their entry.
   void select_added_feeders(const ArmingTable& table, std::span<const EventRecord> events,
                             std::size_t count, std::vector<FeederId>& added);

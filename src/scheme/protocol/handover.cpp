@@ -49,12 +49,13 @@ FeederLoads subtract_loads(FeederLoads loads, const FeederLoads& removed) {
 std::int64_t bound_added_load_w(const CommonSection& common, std::span<const EventRecord> events,
                                 std::size_t count) {
   EpisodeBalance balance;
-  const auto bound_load = [&](std::span<const EventRecord> prefix) {
-    const EntryExtent extent = balance.evaluate_events(common, prefix);
+  const auto bound_load = [&](std::span<const EventRecord> appended) {
+    const EntryExtent extent = balance.append_events(common, appended);
     return bound_entry_load(common, balance.get_members(), extent);
   };
-  const std::int64_t load =
-      bound_load(events) - bound_load(events.first(std::max(events.size(), count) - count));
+  const std::size_t earlier_count = std::max(events.size(), count) - count;
+  const std::int64_t earlier_load = bound_load(events.first(earlier_count));
+  const std::int64_t load = bound_load(events.subspan(earlier_count)) - earlier_load;
   return std::clamp<std::int64_t>(load, 0, INT32_MAX) * common.unit_w;
 }
 

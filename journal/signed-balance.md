@@ -70,4 +70,4 @@ Two records of one element within 1 s used to be one loss. An opening can follow
 | --- | --- |
 | The default's shed after a table's snapshot | The next event would have to shed less by the default's excess. No node knows which feeders the default has opened elsewhere, and those can be the very ones that the table selects next. A credit would then count them twice, and turn too much shed into too little. |
 | Events around a partition | Diagnosed: it is not the closed feeders. A site that had missed three tables shed 53.5 MW on an old one, whose headroom was spent. The next event, 52 ms later, added 45 MW on a table whose entry for both is 63 MW. It needs a negative top-up, and so an entry that depends on another version. |
-| A measured surplus in a table's headroom | SURPLUS |
+| A measured surplus in a table's headroom | Not tried. It only saves load, and a table lives for up to 10 s, in which a crew or the over-frequency reclose can remove the surplus that its headroom counts on. The what-if and `entry_insecure` would also need the starting frequency. |

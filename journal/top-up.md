@@ -16,7 +16,7 @@ Sizes are compressed, for one table. The public cases are stressed, with 12,000 
 | The common section and a mean zone, as before | 8.6 KB | 48 KB | 46 KB |
 | The whole table | 34 KB | 205 KB | 189 KB |
 | As before, plus a summary: the balance list and the single entries | 13.5 KB | 58 KB | 60 KB |
-| As before, plus its own zone's loads (chosen) | LOADS |
+| As before, plus its own zone's loads (chosen) | 6 bytes more | not measured | not measured |
 
 For the accuracy I computed a table, lost one element, and computed the next table. One or two random events were then shed on the first, and a third on the second. The reference is the
 top-up from the whole tables. A case misses if its total differs from that by over 5% and one feeder.
@@ -52,4 +52,18 @@ So a stolen key can still name sheddable feeders at a substation whose next tabl
 
 ## Outcome
 
-OUTCOME
+Both scenarios of a late top-up now meet the deadline. 160 random seeds, with 2,608 episodes, had no violation of P1, P4 or P5, and one of P2: the one above.
+
+`trip-path-benchmark` times one zone's selection on the rated grid. These are medians of three alternated runs, with the worst in brackets. "Before" also lacks the signed balance.
+
+| | before | after |
+| --- | --- | --- |
+| One event | 0.8 us (0.8) | 0.8 us (0.9) |
+| Three events | 3.4 us (3.4) | 3.4 us (3.8) |
+| 16 events | 127 us (152) | 89 us (94) |
+| The top-up for three events | in the detector | 107 us (129) |
+| The top-up for 16 events | in the detector | 544 us (546) |
+
+The signed balance alone had made 16 events 47% slower. Evaluating the earlier events once, and not again for the entry with the last one, more than repaid that.
+
+The top-up allocates. A substation computes it only at a change of version, and only if one of its own feeders is in the entry and has no command yet.

@@ -59,7 +59,7 @@ Each record states an element's power before and after a change, and `EpisodeBal
 | When does a run-down get its branch relief? | At `min_power_kw`: that can be 0 for a small unit, so a first step would open the whole entry. Never: a step 200 ms before the opening would cost the relief. | At the opening. Its own entry can then add to what the steps took from the balance list, so that set must fit the budget. |
 | How does a manual shed reach the rule? | The format plan made it a record in every event log. Each reader of a log indexes the model by the contingency, and substations that differ on that record would differ on the entry. | The detectors state its load in their reports, so the preferred report decides, and the history has it. Two controllers must announce it, so that one stolen key cannot withhold relief. |
 | How does an export use the budget? | Ending the assurance of every set with an export would withhold relief in sets that the table has verified, since the bound is loose. | The table lists the sets that it has alarmed for an export. Only those lose their assurance. |
-| Where does a larger loss start? | At the table's value, meter noise would change every entry. | Above 105% plus the governor's response, and then from the table's value. |
+| Where does a larger loss start? | At the table's value, meter noise would change every entry. | Above 105% plus the governor's response, and then from the table's value. At first that was a step, and two reports on either side of it gave 98.6 and 84.6 MW. It is now a ramp. |
 | Which relief waits for the events in flight? | All of it: every line would trip at 85 ms, with 15 ms of slack. | Only where two more events could exceed the budget, and never the first three events on a quiet grid. |
 
 Two records of one element within 1 s used to be one loss. An opening can follow a step at once, so they must now also be of one kind. The series takes the lower of two levels, so the two detectors' overlapping steps do no harm.

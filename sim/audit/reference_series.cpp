@@ -77,7 +77,9 @@ ReferenceTable::RuleInputs ReferenceTable::split_events(
       const std::int64_t confirmed_kw =
           std::min<std::int64_t>(start_kw, series.first.step.witness_kw) - lowest_kw;
       if (confirmed_kw > rule.max_power_kw) {
-        supply += std::min(rule.max_excess, convert_to_units(confirmed_kw - rule.power_kw));
+        supply += std::min(rule.max_excess,
+                           convert_to_units(std::min(confirmed_kw - rule.power_kw,
+                                                     2 * (confirmed_kw - rule.max_power_kw))));
       }
       for (const ContingencyId line : inputs.members) {
         supply -= is_behind(id, line) ? contingencies_[line].supply : 0;

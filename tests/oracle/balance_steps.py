@@ -52,8 +52,8 @@ def _count_other_supply(common, series):
     if power_kw and not series.is_member:
         supply = rule["supply"] * min(start_kw - lowest_kw, power_kw) // power_kw
     confirmed_kw = min(start_kw, series.first.witness_kw or 0) - lowest_kw
-    if confirmed_kw > rule.get("max_power_kw", 0):
-        supply += min(rule.get("max_excess", 0), _convert_to_units(common, confirmed_kw - power_kw))
+    excess_kw = min(confirmed_kw - power_kw, 2 * (confirmed_kw - rule.get("max_power_kw", 0)))
+    supply += min(rule.get("max_excess", 0), _convert_to_units(common, excess_kw))
     return supply
 
 

@@ -107,6 +107,9 @@ TEST_F(BalanceSteps, ALargerLossShedsMoreOnlyAsFarAsASecondSourceConfirmsIt) {
   EXPECT_EQ(compute_shed_mw(150, 120'000), 100);
   EXPECT_EQ(compute_shed_mw(120, 150'000), 100);
   EXPECT_EQ(compute_shed_mw(105, 105'000), 80);
+  table.common.balance_headroom = 22;
+  EXPECT_EQ(compute_shed_mw(106, 106'000), 80);
+  table.common.balance_headroom = 20;
   EXPECT_EQ(compute_shed_mw(2000, 2'000'000), 180);
   EXPECT_EQ(compute_balance_mw({make_step(unit, 2000, 500), make_step(unit, 500, 100)}), 80);
 }

@@ -93,8 +93,10 @@ std::uint64_t EpisodeBalance::count_other_supply(const CommonSection& common,
   }
   if (const std::int64_t witnessed_kw = series.witnessed_kw - series.min_level_kw;
       witnessed_kw > rule.max_power_kw) {
-    supply += std::min<std::uint64_t>(
-        rule.max_excess, convert_to_balance_units(common, witnessed_kw - rule.power_kw));
+    // With no step at max_power_kw, two detectors that nearly agree select nearly the same entry.
+    const std::int64_t excess_kw =
+        std::min(witnessed_kw - rule.power_kw, 2 * (witnessed_kw - rule.max_power_kw));
+    supply += std::min<std::uint64_t>(rule.max_excess, convert_to_balance_units(common, excess_kw));
   }
   for (std::size_t index = 0; supply > 0 && index < members_.size(); ++index) {
     if (const ContingencyId line = members_[index];

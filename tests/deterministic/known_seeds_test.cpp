@@ -91,7 +91,18 @@ step = [
 }
 
 TEST(KnownSeed, EventsBeforeAndAfterAPartitionStayWithinTheirEntry) {
-  EXPECT_KNOWN_BUG(is_shed_bounded(26028, FaultMix::broad));
+  EXPECT_KNOWN_BUG(is_shed_bounded(R"(
+duration_s = 16
+seed = 26028
+step = [
+  {at_s = 4.572, action = "partition", nodes = ["all"], from = ["zone:1"], one_way = true},
+  {at_s = 4.5746, action = "trip", contingencies = [5], mode = "from_end"},
+  {at_s = 4.6385, action = "trip", contingencies = [1], mode = "blocked"},
+  {at_s = 6.3137, action = "close_by_hand"},
+  {at_s = 8.81, action = "heal"},
+  {at_s = 9.9915, action = "trip", contingencies = [3], mode = "both_ends"},
+  {at_s = 10.044, action = "trip", contingencies = [6], mode = "to_end"},
+])"));
 }
 
 TEST(KnownSeed, NoMakeupFollowsAnEntryThatOpenedAndThatACrewClosed) {

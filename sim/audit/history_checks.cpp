@@ -98,6 +98,26 @@ void check_power(const Audit& audit, const Loss& loss) {
                        measured_kw / 1000, loss.name, true_kw / 1000);
 }
 
+/// The stated manual shed withholds relief, so the commands of that time must bear it out.
+void check_manual_shed(const Audit& audit, const Loss& loss) {
+  constexpr double max_ratio = 1.25;
+  constexpr Duration order_life = 3s;
+  const double stated_mw = static_cast<double>(loss.history_step.manual_shed_kw) / 1000;
+  if (stated_mw == 0) {
+    return;
+  }
+  const Interval interval{loss.time - audit.run.table_life - order_life, loss.time + order_life};
+  double commanded_mw = 0;
+  for (const Command& command : audit.run.commands | std::views::join) {
+    if (command.is_trip && command.cause == "manual" && interval.contains(command.time)) {
+      commanded_mw += command.load_mw;
+    }
+  }
+  audit.findings.check("P7 true power", stated_mw <= max_ratio * commanded_mw,
+                       "event {} states a manual shed of {:.1f} MW, but {:.1f} MW was commanded",
+                       loss.name, stated_mw, commanded_mw);
+}
+
 void check_loss(const Audit& audit, const Loss& loss) {
   const RunRecords& run = audit.run;
   const auto find_excuse = [&]() -> Excuse {
@@ -242,6 +262,7 @@ void check_history(const Audit& audit) {
   for (const Loss& loss : audit.run.losses) {
     check_loss(audit, loss);
     check_power(audit, loss);
+    check_manual_shed(audit, loss);
     if (loss.index > 0) {
       check_grouping(audit, audit.run.losses[loss.index - 1], audit.sheds[loss.index]);
     }

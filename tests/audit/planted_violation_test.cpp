@@ -119,6 +119,11 @@ TEST_F(PlantedViolationTest, HistoryNamesAVersionThatNoTripUsed) {
   EXPECT_THAT(list_violated_promises(), ElementsAre("P1"));
 }
 
+TEST_F(PlantedViolationTest, EventStatesAManualShedThatNobodyCommanded) {
+  records_["episodes"][0]["event_manual_shed_kw"] = {5000, 0};
+  EXPECT_THAT(list_violated_promises(), ElementsAre("P7"));
+}
+
 TEST_F(PlantedViolationTest, MeasuredPowerIsNotWhatWasLost) {
   records_["detections"][0]["power_mw"] = 25;
   change_records("frequency", json::object(), {{"frequency_hz", 50}});

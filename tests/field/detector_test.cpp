@@ -56,6 +56,14 @@ class DetectorTest : public FieldFixture {
   }
 };
 
+TEST_F(DetectorTest, AReportStatesTheManualShedSinceItsTablesSnapshot) {
+  push_table(5);
+  advance_to(10'500ms);
+  deliver(controller, ManualShedNotice{1, TimePoint(8s), 7000});
+  deliver(controller, ManualShedNotice{2, TimePoint(now), 20'000});
+  EXPECT_EQ(trip().manual_shed_kw, 20'000);
+}
+
 /// Contingency 0 is a supply of 300 MW, whose relay has a loss signal and no power element.
 class PartialLossTest : public DetectorTest {
  protected:

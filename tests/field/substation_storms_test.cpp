@@ -192,15 +192,23 @@ TEST_F(SubstationStormTest, ReliefStaysWithheldIfAnEarlierEventArrivesLater) {
 }
 
 // A quiet grid's first three events wait for nothing, so the budget can be exceeded by the relief
-// of the events that a substation heard first.
-TEST_F(SubstationStormTest, ReliefOfAnAssuredSetDoesNotWaitForEventsInFlight) {
+// of the events that a substation heard first. Here that is all of it, and the fourth adds none.
+TEST_F(SubstationStormTest, OnlyTheFirstThreeEventsThatAreHeardCanExceedTheBudget) {
   ArmingTable table = make_table(7);
   table.common.storm = {.assured_count = 3, .budget = 15};
-  table.common.contingencies[0].relief = table.common.contingencies[1].relief = 10;
+  table.common.contingencies.assign(3, {.relief = 10});
+  table.zones[0].constraints[2].terms = {{{2}, 1}};
   advance_to(14'500ms);
   deliver_image(make_image(7, table));
   deliver(detector_a, EventNotice{make_event(1, 7, 10ms)});
-  EXPECT_THAT(take_commands(), ElementsAre("1 table 7 1-1"));
+  deliver(detector_a, EventNotice{make_event(0, 7, 20ms)});
+  EXPECT_THAT(take_commands(), ElementsAre("1 table 7 1-1", "0 table 7 0-1"));
+  advance_to(now + 1100ms);
+  deliver_loss(0, 7, 2);
+  take_commands();
+  deliver({Role::detector, 2}, EventNotice{make_event(2, 7)});
+  advance_to(now + 100ms);
+  EXPECT_THAT(take_commands(), testing::IsEmpty());
 }
 
 TEST_F(SubstationStormTest, OwnTableForAReportWithNoneDoesNotChooseTheVersionAfterAPause) {

@@ -121,11 +121,13 @@ class OpenedFeeders {
     std::map<ZoneId, std::int64_t> missing_loads = sum_by_zone(entry);
     const auto opened_loads = sum_by_zone(opened);
     const auto reused_loads = sum_by_zone(subtract_loads(added, subtract_loads(added, carried_)));
+    const auto rounding_loads = bound_rounding();
     for (auto& [zone, missing] : missing_loads) {
       missing -= opened_loads.contains(zone) ? opened_loads.at(zone) : 0;
       if (max_growth_) {
         missing = std::min(
-            missing, *max_growth_ + (reused_loads.contains(zone) ? reused_loads.at(zone) : 0));
+            missing, *max_growth_ + (rounding_loads.contains(zone) ? rounding_loads.at(zone) : 0) +
+                         (reused_loads.contains(zone) ? reused_loads.at(zone) : 0));
       }
     }
     for (const auto& [feeder, item] : candidates) {
@@ -151,6 +153,20 @@ class OpenedFeeders {
       sums[get_balance_zone(item)] += item.load;
     }
     return sums;
+  }
+
+  /// By zone: its largest feeder, if the carried events reach into the balance list. The bounds on
+  /// their load do not show where in a feeder that level ends.
+  std::map<ZoneId, std::int64_t> bound_rounding() const {
+    std::map<ZoneId, std::int64_t> loads;
+    if (max_growth_ && EpisodeBalance()
+                               .evaluate_events(table_.common, prefix_.events.first(carried_count_))
+                               .balance_level > 0) {
+      for (const auto& [feeder, item] : balance_list_) {
+        loads[item.zone] = std::max(loads[item.zone], item.load);
+      }
+    }
+    return loads;
   }
 
   /// What this table's entry for the first count events exceeds their shed by, in all zones. The

@@ -100,6 +100,11 @@ class RecordReader {
   }
 
   void add_loss(const json& record) {
+    // The run has ended before this run-down got that far.
+    if (record.contains("run_down") && read_time(record) > run_.span.to &&
+        !record.contains("loss_id")) {
+      return;
+    }
     Loss& loss = run_.losses.emplace_back(Loss{
         .event_id = record.at("event_id"),
         .time = read_time(record),

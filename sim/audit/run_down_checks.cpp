@@ -10,9 +10,9 @@ namespace {
 constexpr Duration max_level_lag = 1500ms;
 /// Of the power before the run-down. Until the first step, the whole of the larger share may go.
 constexpr double max_level_error = 0.1;
-constexpr double max_unreported_share = 0.25;
-/// Two scans of the relays' values.
-constexpr Duration max_first_step_lag = 500ms;
+constexpr double max_unreported_share = 0.22;
+/// One scan of the relays' values, and the vote.
+constexpr Duration max_first_step_lag = 300ms;
 
 /// Whether any detector had been able to see the run-down from its start until the time.
 bool was_watched(const RunRecords& run, const Loss& step, TimePoint time) {
@@ -59,9 +59,40 @@ void check_series(const Audit& audit, const Losses& steps) {
   }
 }
 
+/// A recovery ends no higher than the supply truly was before its loss.
+/// Within a run-down, a step starts where the one before it has ended.
+void check_continuation(const Audit& audit, const Loss& previous, const Loss& step,
+                        double initial_kw) {
+  const double error_kw = max_level_error * initial_kw + 2000;
+  audit.findings.check(
+      "P7 true power",
+      step.is_recovery() ? step.remaining_kw <= initial_kw + error_kw
+                         : std::abs(step.power_kw - previous.remaining_kw.value_or(0)) <= error_kw,
+      "event {} goes from {:.1f} to {:.1f} MW, after {} left {:.1f} of {:.1f} MW", step.name,
+      step.power_kw / 1000.0, step.remaining_kw.value_or(0) / 1000.0, previous.name,
+      previous.remaining_kw.value_or(0) / 1000.0, initial_kw / 1000);
+}
+
+void check_continuations(const Audit& audit) {
+  // By contingency: the latest line, and the true power before its physical loss.
+  std::map<ContingencyId, std::pair<const Loss*, double>> latest;
+  for (const Loss& loss : audit.run.losses) {
+    auto& [previous, initial_kw] = latest[loss.contingency];
+    if (previous != nullptr &&
+        (loss.is_recovery() || (loss.run_down && previous->run_down &&
+                                loss.run_down->started_at == previous->run_down->started_at))) {
+      check_continuation(audit, *previous, loss, initial_kw);
+    } else {
+      initial_kw = loss.run_down ? loss.run_down->power_kw : loss.power_kw;
+    }
+    previous = &loss;
+  }
+}
+
 }  // namespace
 
 void check_run_downs(const Audit& audit) {
+  check_continuations(audit);
   std::map<std::pair<ContingencyId, TimePoint>, Losses> series;
   for (const Loss& loss : audit.run.losses) {
     if (loss.run_down && loss.is_reported && !loss.is_recovery()) {

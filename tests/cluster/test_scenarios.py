@@ -154,6 +154,9 @@ def check_run_down_and_return(records):
     assert 0 < first["remaining_mw"] == last["power_mw"] and "remaining_mw" not in last
     assert recovery["remaining_mw"] > recovery["power_mw"] == 0
     shed_mw = sum(trip["load_mw"] for trip in records.find_records("breakers", operated=True))
+    for episode in records.find_records("episodes"):
+        opened = {trip["feeder"] for trip in records.find_records("breakers", operated=True)}
+        assert set(episode["entry_feeders"]) <= opened
     assert 0 < shed_mw < 1.1 * first["power_mw"]
     samples = [sample["frequency_hz"] for sample in records.find_records("frequency")]
     assert samples[-1] > min(samples) + 0.1

@@ -166,6 +166,18 @@ TEST_F(SupplyStepsTest, WithNoFrequencyOnlyARecentReturnCancelsTheNextLoss) {
   }
 }
 
+TEST_F(SupplyStepsTest, ARunDownSoonAfterARestorationStartsAtItsOwnPower) {
+  for (Duration pause = 4s; pause < 16s; pause += 1s) {
+    start_supply();
+    publish_for({{loss_signal, 1}, {power_element, 0}, {value, 0}}, 2s);
+    publish_for({{loss_signal, 0}, {power_element, 1}, {value, 170}}, pause);
+    events.clear();
+    publish_for({{loss_signal, 1}}, 0s);
+    ramp_output(170, 0, 10s);
+    EXPECT_NEAR(sum_steps_mw(), 170, 0.01) << pause / 1s;
+  }
+}
+
 TEST_F(SupplyStepsTest, ABriefReturnIsReportedBeforeTheSecondLoss) {
   publish_for({{loss_signal, 1}, {power_element, 0}, {value, 0}}, 500ms);
   publish_for({{loss_signal, 0}, {power_element, 1}, {value, 150}}, 300ms);

@@ -25,6 +25,11 @@ void expect_secure_without_stages(SimulatedRun& run) {
   EXPECT_EQ(outcome.shed_mw["underfrequency"], 0);
 }
 
+/// The reclose is the only remedy for the surplus of a return, which the audit lists as well.
+void expect_no_violation_but_the_reclose(const SimulatedRun& run) {
+  EXPECT_THAT(run.findings.violations, testing::Each(testing::StartsWith("P9 no reclose")));
+}
+
 class RunDownDuration : public testing::TestWithParam<double> {};
 
 TEST_P(RunDownDuration, RunDownOfTheLargestImportNeedsNoReclose) {
@@ -42,6 +47,8 @@ INSTANTIATE_TEST_SUITE_P(Seconds, RunDownDuration, testing::Values(0.5, 4, 30, 6
 struct RunDownFault {
   const char* name;
   const char* step;
+  /// Whether some target must have stayed closed.
+  bool blocks_target = false;
 };
 
 class FaultedRunDown : public testing::TestWithParam<RunDownFault> {};
@@ -51,6 +58,11 @@ TEST_P(FaultedRunDown, FrequencyStaysAboveTheFirstStage) {
       40,
       fmt::format(R"({}, {{at_s = 12, action = "run_down", contingencies = [0], duration_s = 20}})",
                   GetParam().step));
+  const auto has_closed_target = [](const nlohmann::json& report) {
+    return report.at("status") == "breaker_failed" || report.at("status") == "unreachable";
+  };
+  EXPECT_TRUE(!GetParam().blocks_target ||
+              std::ranges::any_of(run.records["reports"], has_closed_target));
   expect_secure_without_stages(run);
 }
 
@@ -58,12 +70,16 @@ INSTANTIATE_TEST_SUITE_P(
     Faults, FaultedRunDown,
     testing::Values(
         RunDownFault{"NoLeader", R"({at_s = 0, action = "kill", nodes = "controllers"})"},
-        RunDownFault{"DeadSite", R"({at_s = 11.9, action = "kill", nodes = "substation:5"})"},
+        RunDownFault{"DeadSite",
+                     R"({at_s = 16.2, action = "kill", nodes = ["substation:5", "substation:0"]})",
+                     true},
         RunDownFault{"SilentSubstations", R"({at_s = 11.9, action = "partition",)"
                                           R"( nodes = "substations:30%", from = "controllers"})"},
         RunDownFault{"SlowNoisyMeters", R"({at_s = 0, action = "set_meters",)"
                                         R"( power_filter_ms = 1000, power_noise_percent = 1})"},
-        RunDownFault{"JammedBreakers", R"({at_s = 1, action = "jam_breakers", percent = 15})"},
+        RunDownFault{"JammedBreakers", R"({at_s = 1, action = "jam_breakers", percent = 15})",
+                     true},
+        RunDownFault{"SecondLoss", R"({at_s = 22, action = "trip", contingencies = [1]})"},
         RunDownFault{"OneDetectorWithAWrongScale",
                      R"({at_s = 5, action = "scale_inputs", nodes = "detectors:A", scale = 10})"}),
     [](const auto& item) { return item.param.name; });
@@ -76,10 +92,22 @@ TEST(SupplyReturn, ASupplyThatTripsAgainIntoItsOwnSurplusShedsNoMore) {
     {{at_s = {}, action = "trip", contingencies = [0]}})",
                                                              second_trip_s));
     ASSERT_EQ(run.records["detections"].size(), 3);
+    expect_no_violation_but_the_reclose(run);
     EXPECT_TRUE(run.findings.physical_outcome.is_secure());
     EXPECT_LT(run.findings.physical_outcome.max_frequency_hz, 50.9);
     EXPECT_GT(run.findings.physical_outcome.min_frequency_hz, 49);
   }
+}
+
+TEST(SupplyReturn, TripAfterTheRecloseIsShedAgainWhileSubstationsAreSilent) {
+  SimulatedRun run = simulate_supply_steps(16, R"(
+  {at_s = 1, action = "trip", contingencies = [0], mode = "blocked"},
+  {at_s = 1.5, action = "partition", nodes = "substations:30%", from = "controllers"},
+  {at_s = 2, action = "return_supply", contingencies = [0]},
+  {at_s = 6, action = "trip", contingencies = [0], mode = "blocked"})");
+  ASSERT_GT(count_recloses(run), 0);
+  expect_no_violation_but_the_reclose(run);
+  EXPECT_TRUE(run.findings.physical_outcome.is_secure());
 }
 
 TEST(SupplyReturn, AReturnThatTheDispatchAbsorbsDoesNotCancelTheNextShed) {
@@ -102,7 +130,8 @@ TEST(SupplyReturn, RampAfterAFastReturnShedsOnlyForTheRampWhileTheSiteIsSilent) 
   {at_s = 30, action = "run_down", contingencies = [0], duration_s = 200})");
   // Only the reclose bounds the surplus of the return.
   ASSERT_GT(count_recloses(run), 0);
-  EXPECT_LT(run.findings.physical_outcome.max_frequency_hz, 51.8);
+  expect_no_violation_but_the_reclose(run);
+  EXPECT_LT(run.findings.physical_outcome.max_frequency_hz, 51.5);
   const std::int64_t returned_us = run.records["steps"][2].at("time_us");
   for (const nlohmann::json& command : run.records["breakers"]) {
     EXPECT_TRUE(command.at("command") == "close" || command.at("time_us") < returned_us) << command;

@@ -134,8 +134,9 @@ TEST_F(PartialLossTest, ASupplyThatHasRisenAgainIsANewLoss) {
 }
 
 TEST_F(PartialLossTest, ASupplyThatRestartedBetweenTwoScansIsANewLoss) {
-  report_power_for(300, 4s);
-  EXPECT_EQ(trip().power_kw, 300'000);
+  report_power_for(300, 2s);
+  open_breaker(0);
+  EXPECT_EQ(get_step_kw(take_messages<EventNotice>().back().event), 300'000);
 }
 
 TEST_F(DetectorTest, FetchesTheDefaultAgainAfterAKeyRotationAndNamesItInAnEvent) {

@@ -14,9 +14,9 @@ constexpr Duration run_down_settling_time = 2500ms;
 void LossDetector::follow_supply(Element& element, Instant now) {
   auto output = element.is_supply ? element.voter.find_output(now.monotonic) : std::nullopt;
   if (element.steps && element.steps->has_ended(output, now.monotonic)) {
+    element.voter.rebase_run_down(element.steps->get_step_time());
     element.steps.reset();
-    element.voter.rebase_run_down();
-    return;
+    output = element.voter.find_output(now.monotonic);
   }
   if (!element.steps && output && output->signalled_mw) {
     const double own_mw = *output->signalled_mw;

@@ -77,8 +77,8 @@ class RelayChannel {
   std::optional<double> find_unqualified_power_mw(Duration now) const;
   /// Absent without a valid analogue value.
   std::optional<SupplyOutput> find_output(Duration now) const;
-  /// After a series of steps has ended, a loss signal that is still set needs a new fall.
-  void rebase_run_down();
+  /// After a series of steps has ended, a loss signal from before its last step needs a new fall.
+  void rebase_run_down(Duration stepped_at);
   /// False if even the first value, after the start or a gap, can be from the decay of that loss.
   bool had_value_before_decay(Duration now) const;
 

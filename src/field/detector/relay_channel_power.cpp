@@ -134,11 +134,14 @@ std::optional<SupplyOutput> RelayChannel::find_output(Duration now) const {
       present_mw - trend_.compute_fall_rate(now) * to_seconds(SupplySteps::forecast_horizon),
       is_delivering ? compute_sustained_mw(now) : 0,
       has_run_down(now) ? std::optional(signalled_mw_) : std::nullopt,
-      histories_[RelayInput::power_element].is_high(now) && !is_switched_off(now)};
+      histories_[RelayInput::power_element].is_high(now) && !is_switched_off(now),
+      signalled_at_};
 }
 
-void RelayChannel::rebase_run_down() {
-  signalled_mw_ = std::min(signalled_mw_, std::max(power_.get_latest_mw(), 0.0));
+void RelayChannel::rebase_run_down(Duration stepped_at) {
+  if (signalled_at_ <= stepped_at) {
+    signalled_mw_ = std::min(signalled_mw_, std::max(power_.get_latest_mw(), 0.0));
+  }
 }
 
 }  // namespace ras

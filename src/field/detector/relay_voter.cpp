@@ -150,6 +150,7 @@ std::optional<SupplyOutput> RelayVoter::find_output(Duration now) const {
   RelayValues sustained_mw;
   RelayValues signalled_mw;
   std::size_t current_count = 0;
+  Duration signalled_at{};
   bool is_confirmed = false;
   int available_count = 0;
   for (const Relay& relay : relays_) {
@@ -161,6 +162,8 @@ std::optional<SupplyOutput> RelayVoter::find_output(Duration now) const {
       forecast_mw.add_value(output->forecast_mw);
       sustained_mw.add_value(output->sustained_mw);
       signalled_mw.add_value(output->signalled_mw);
+      signalled_at =
+          std::max(signalled_at, output->signalled_mw ? output->signalled_at : Duration{});
       current_count += output->has_current ? 1 : 0;
       is_confirmed |= output->signalled_mw && !relay.is_outvoted;
     }
@@ -169,15 +172,17 @@ std::optional<SupplyOutput> RelayVoter::find_output(Duration now) const {
     return std::nullopt;
   }
   const bool is_voted = signalled_mw.get_count() >= 2 || (available_count == 1 && is_confirmed);
-  return SupplyOutput{present_mw.get_upper_median(), forecast_mw.get_upper_median(),
+  return SupplyOutput{present_mw.get_upper_median(),
+                      forecast_mw.get_upper_median(),
                       sustained_mw.find_median().value_or(0),
                       is_voted ? signalled_mw.find_median() : std::nullopt,
-                      2 * current_count > present_mw.get_count()};
+                      2 * current_count > present_mw.get_count(),
+                      signalled_at};
 }
 
-void RelayVoter::rebase_run_down() {
+void RelayVoter::rebase_run_down(Duration stepped_at) {
   for (Relay& relay : relays_) {
-    relay.channel.rebase_run_down();
+    relay.channel.rebase_run_down(stepped_at);
   }
 }
 

@@ -48,7 +48,7 @@ class RelayVoter {
   VotedLoss measure_power(Duration now, std::optional<Duration> other_loss_at) const;
   /// The median of the relays' outputs. Its signalled_mw needs as many relays as a loss does.
   std::optional<SupplyOutput> find_output(Duration now) const;
-  void rebase_run_down();
+  void rebase_run_down(Duration stepped_at);
   /// Call when a loss has been found: see RelayChannel::suspend_voting.
   void suspend_voting(Duration now);
   /// The next time after now at which a vote can begin without a reading.

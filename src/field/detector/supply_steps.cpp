@@ -112,9 +112,12 @@ void SupplySteps::add_vote(Duration now) {
 }
 
 bool SupplySteps::has_ended(const std::optional<SupplyOutput>& output, Duration now) const {
+  if (output && output->signalled_mw && output->signalled_at > get_step_time() && stepped_at_ &&
+      !is_falling() && !awaits_vote()) {
+    return true;
+  }
   const bool may_still_vote = awaits_vote() && (!output || output->sustained_mw < pickup_mw_);
-  return now - stepped_at_.value_or(Duration{}) >
-         (may_still_vote ? max_vote_delay : max_step_pause);
+  return now - get_step_time() > (may_still_vote ? max_vote_delay : max_step_pause);
 }
 
 Duration SupplySteps::get_deadline(Duration now) const {

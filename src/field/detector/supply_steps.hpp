@@ -24,6 +24,8 @@ struct SupplyOutput {
   std::optional<double> signalled_mw;
   /// The power element is picked up, which shows a return before the value does.
   bool has_current = false;
+  /// When that signal was set.
+  Duration signalled_at{};
 };
 
 struct SupplyStep {
@@ -61,6 +63,7 @@ class SupplySteps {
   void add_frequency(double deviation_pu, Duration measured_at);
   bool is_return_absorbed() const { return surplus_watch_ && surplus_watch_->is_absorbed(); }
 
+  Duration get_step_time() const { return stepped_at_.value_or(Duration{}); }
   double get_level_mw() const { return level_mw_; }
   /// Whether the latest step was a partial loss.
   bool is_falling() const { return is_falling_ && level_mw_ > 0; }

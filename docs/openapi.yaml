@@ -995,6 +995,7 @@ components:
         heard_at_us: {type: array, items: {type: integer}, description: On planes A and B; 0 for never.}
         alarms: {type: array, items: {type: string}}
         key_epochs: *key_epochs
+        frequency_scan_ms: {type: [integer, "null"], description: "The measured scan of a substation's frequency meter."}
         undetectable_contingencies: {type: array, items: {type: integer}, description: Those for which a detector has too few ready relays.}
 
     Health:

@@ -56,6 +56,19 @@ TEST_F(FrequencyLoopTest, WrongMeterOpensAtMostTheShare) {
   EXPECT_EQ(open_count, 8);
 }
 
+TEST_F(FrequencyLoopTest, SlowMeterIsAlarmedAndShedsNothing) {
+  use_small_feeders();
+  for (int index = 0; index < 30; ++index) {
+    advance_to(now + 500ms);
+    deliver_sample({{PointKind::frequency, 0},
+                    static_cast<float>(50 - 0.3 * std::max(0, index - 26) + 0.001 * (index % 2))});
+  }
+  EXPECT_THAT(take_commands(), IsEmpty());
+  EXPECT_TRUE(std::ranges::any_of(node->get_actions().alarms, [](const auto& change) {
+    return change.alarm == FieldAlarm::frequency_scan_slow && change.is_active;
+  }));
+}
+
 TEST_F(FrequencyLoopTest, RefusesAMakeupThatWasPlannedBeforeItsShed) {
   // The part rounds to no feeder here, but the other substations have shed.
   ASSERT_THAT(report_fall(), IsEmpty());

@@ -7,7 +7,6 @@
 #include <map>
 
 #include "base/time_units.hpp"
-#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -86,7 +85,10 @@ TEST(UnderfrequencyRelay, StagesPickUpInTurnOnlyAtTheFirstMeasurement) {
 class SlowMeterTest : public testing::Test {
  protected:
   /// Starts with ten scans at the nominal frequency.
-  void start_meter(Duration scan_interval) {
+  void start_meter(Duration scan_interval, bool has_waiver = false) {
+    for (FeederConfig& feeder : feeders_) {
+      feeder.allows_slow_frequency_scan = has_waiver;
+    }
     scan_interval_ = scan_interval;
     relay_ = UnderfrequencyRelay(feeders_);
     trip_delays.clear();
@@ -107,6 +109,9 @@ class SlowMeterTest : public testing::Test {
       }
     }
   }
+
+  void set_scan_interval(Duration interval) { scan_interval_ = interval; }
+  const UnderfrequencyRelay& get_relay() const { return relay_; }
 
   /// Since the latest scan before each trip.
   std::map<FeederId, Duration> trip_delays;
@@ -131,75 +136,61 @@ TEST_F(SlowMeterTest, OneImpossibleScanTripsNothing) {
   }
 }
 
-TEST_F(SlowMeterTest, TheNextScanConfirmsAnImpossibleStep) {
-  start_meter(500ms);
-  publish_scan(48.7);
-  publish_scan(48.69);
-  EXPECT_THAT(trip_delays, ElementsAre(Pair(0, 0ms)));
-}
-
-TEST_F(SlowMeterTest, APossibleOrContinuedFallDoesNotWaitForTheNextScan) {
-  start_meter(1s);
-  publish_scan(48.7);
-  EXPECT_THAT(trip_delays, ElementsAre(Pair(0, Le(280ms))));
-  start_meter(500ms);
-  publish_scan(49.9);
-  publish_scan(48.7);
-  EXPECT_THAT(trip_delays, ElementsAre(Pair(0, Le(280ms))));
+TEST_F(SlowMeterTest, ScanIsMeasuredAndNeedsAWaiverIfItIsSlow) {
+  for (const Duration interval : {20ms, 250ms, 400ms, 1000ms}) {
+    start_meter(interval);
+    EXPECT_EQ(get_relay().get_scan().get_interval(), interval);
+    EXPECT_EQ(get_relay().lacks_waiver(), interval > 250ms);
+    start_meter(interval, true);
+    EXPECT_FALSE(get_relay().lacks_waiver());
+  }
 }
 
 TEST_F(SlowMeterTest, AWrongScanThatARealFallCouldGiveTripsNothing) {
   start_meter(1s);
   publish_scan(48.7);
   publish_scan(50);
-  EXPECT_KNOWN_BUG(trip_delays.empty());
+  EXPECT_THAT(trip_delays, testing::IsEmpty());
 }
 
-TEST_F(SlowMeterTest, StagesThatOneScanCrossesStopOnceTheDeficitIsCovered) {
+TEST_F(SlowMeterTest, ASteepFallTripsNoStageWithoutAWaiver) {
   start_meter(1s);
-  // A fall of 0.9 Hz/s, which each stage reduces by 0.5 Hz/s: two are needed.
-  publish_scan(49.05);
-  publish_scan(48.15);
-  EXPECT_THAT(trip_delays, ElementsAre(Pair(0, Le(280ms)), Pair(1, Le(280ms))));
-  for (const double frequency_hz : {47.95, 48.05, 48.15, 48.25, 48.35, 48.45}) {
+  for (const double frequency_hz : {48.85, 47.45, 47.44}) {
     publish_scan(frequency_hz);
   }
-  EXPECT_THAT(trip_delays, testing::SizeIs(2));
+  EXPECT_THAT(trip_delays, testing::IsEmpty());
 }
 
-TEST_F(SlowMeterTest, WaitingStagesTripInTurnWhileTheFrequencyDoesNotRise) {
-  start_meter(1s);
-  publish_scan(49.05);
-  for (const std::size_t trip_count : {2, 2, 3, 3, 4}) {
-    publish_scan(48.15);
-    EXPECT_THAT(trip_delays, testing::SizeIs(trip_count));
-  }
-}
-
-TEST_F(SlowMeterTest, NoStageWaitsNearTheGeneratorsLimit) {
-  start_meter(1s);
-  for (const double frequency_hz : {49.05, 48.15, 47.45}) {
-    publish_scan(frequency_hz);
-  }
+TEST_F(SlowMeterTest, WithAWaiverAFallDoesNotWaitForTheNextScan) {
+  start_meter(1s, true);
+  publish_scan(48.7);
+  EXPECT_THAT(trip_delays, ElementsAre(Pair(0, Le(280ms))));
+  publish_scan(47.45);
   EXPECT_THAT(trip_delays, testing::SizeIs(4));
 }
 
-TEST_F(SlowMeterTest, ASteepFallTripsOnlyTheStagesThatItNeeds) {
-  start_meter(1s);
-  // A fall of 1.4 Hz/s, which each stage reduces by 0.5 Hz/s: three are needed.
-  publish_scan(48.85);
-  publish_scan(47.45);
-  ASSERT_GE(trip_delays.size(), 3);
-  EXPECT_KNOWN_BUG(trip_delays.size() == 3);
+TEST_F(SlowMeterTest, DeadbandOfAFastMeterBlocksNoStage) {
+  // It publishes once a second until the frequency moves by 0.05 Hz in less.
+  for (const double fall_hz_per_s : {0.02, 0.1, 0.19, 0.3, 1.5}) {
+    start_meter(1s);
+    const int scan_count = std::min(4, static_cast<int>(std::ceil(0.05 / (0.25 * fall_hz_per_s))));
+    set_scan_interval(scan_count * 250ms);
+    for (double value_hz = 50; value_hz > 48.4; value_hz -= 0.25 * scan_count * fall_hz_per_s) {
+      publish_scan(value_hz);
+    }
+    publish_scan(48.4);
+    EXPECT_THAT(trip_delays, testing::Contains(testing::Key(0))) << fall_hz_per_s;
+  }
 }
 
-/// Each of four stages reduces the rate of fall by stage_hz_per_s. The resolution is 10 mHz.
+/// Each of four stages, with a waiver, reduces the rate of fall by stage_hz_per_s. The resolution
+/// is 10 mHz.
 double simulate_nadir_hz(double initial_hz, Duration scan_interval, double stage_hz_per_s,
                          const std::function<double(Duration)>& get_fall_hz_per_s) {
-  const std::vector<FeederConfig> feeders{{0, UnderfrequencyStage{48.8F, 200ms}},
-                                          {1, UnderfrequencyStage{48.6F, 200ms}},
-                                          {2, UnderfrequencyStage{48.4F, 200ms}},
-                                          {3, UnderfrequencyStage{48.2F, 200ms}}};
+  const std::vector<FeederConfig> feeders{{0, UnderfrequencyStage{48.8F, 200ms}, true},
+                                          {1, UnderfrequencyStage{48.6F, 200ms}, true},
+                                          {2, UnderfrequencyStage{48.4F, 200ms}, true},
+                                          {3, UnderfrequencyStage{48.2F, 200ms}, true}};
   UnderfrequencyRelay relay(feeders);
   double frequency_hz = initial_hz;
   double nadir_hz = initial_hz;
@@ -218,7 +209,7 @@ double simulate_nadir_hz(double initial_hz, Duration scan_interval, double stage
   return nadir_hz;
 }
 
-TEST(UnderfrequencyRelay, WaitingStagesStopAContinuingFallAboveTheGeneratorsLimit) {
+TEST(UnderfrequencyRelay, SlowMeterWithAWaiverStopsAContinuingFallAboveTheGeneratorsLimit) {
   for (int phase_index = 0; phase_index < 9; ++phase_index) {
     EXPECT_GT(
         simulate_nadir_hz(50 + 0.1 * phase_index, 1s, 0.4, [](Duration /*now*/) { return 0.9; }),
@@ -231,16 +222,6 @@ TEST(UnderfrequencyRelay, FastMeterThatCrossesTheFirstStageSlowlyDelaysNoStage) 
   EXPECT_GT(
       simulate_nadir_hz(48.82, 200ms, 0.25, [](Duration now) { return now < 2700ms ? 0.01 : 0.9; }),
       48.1);
-}
-
-TEST(UnderfrequencyRelay, SlowMeterWaitsForTheStagesOfOtherSubstations) {
-  const std::vector<FeederConfig> feeders{{0, UnderfrequencyStage{48.4F, 200ms}}};
-  UnderfrequencyRelay relay(feeders);
-  relay.set_grid_first_stage(48.8F);
-  relay.observe({{PointKind::frequency, 0}, 49.05F}, 1s);
-  relay.observe({{PointKind::frequency, 0}, 48.15F}, 2s);
-  relay.observe({{PointKind::frequency, 0}, 48.15F}, 2010ms);
-  EXPECT_EQ(relay.find_deadline(), 4100ms);
 }
 
 }  // namespace

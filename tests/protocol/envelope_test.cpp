@@ -207,6 +207,7 @@ TEST(Envelope, LargestMessagesFitOneDatagram) {
   substation_heartbeat.openings.assign(
       Heartbeat::max_opening_count, {UINT32_MAX, OpeningCause::trip, time, time, UINT64_MAX, 1.5F});
   substation_heartbeat.unclosed_feeders.assign(Heartbeat::max_unclosed_count, UINT32_MAX);
+  substation_heartbeat.frequency_scan_ms = UINT16_MAX;
   Heartbeat exemption_heartbeat = substation_heartbeat;
   exemption_heartbeat.failed_paths.resize(HeldExemptions::max_failed_path_count);
   exemption_heartbeat.exemptions = {

@@ -21,6 +21,8 @@ struct UnderfrequencyStage {
 struct FeederConfig {
   FeederId feeder = 0;
   std::optional<UnderfrequencyStage> underfrequency;
+  /// The engineer accepts a frequency meter that scans too slowly, and the stage uses it.
+  bool allows_slow_frequency_scan = false;
 };
 
 /// What every node knows of the scheme.

@@ -11,12 +11,16 @@ namespace {
 constexpr int node_file_format = 1;
 
 FeederConfig parse_feeder(const TomlValue& table) {
-  table.check_keys({"id", "underfrequency_hz", "underfrequency_delay_ms"});
+  table.check_keys(
+      {"id", "underfrequency_hz", "underfrequency_delay_ms", "allows_slow_frequency_scan"});
   FeederConfig feeder{table.get("id").as_integer<FeederId>(), {}};
   if (table.find("underfrequency_hz") || table.find("underfrequency_delay_ms")) {
     feeder.underfrequency = UnderfrequencyStage{
         static_cast<float>(table.get("underfrequency_hz").as_number(40, 60)),
         std::chrono::milliseconds(table.get("underfrequency_delay_ms").as_integer(0, 60'000))};
+  }
+  if (const auto waiver = table.find("allows_slow_frequency_scan")) {
+    feeder.allows_slow_frequency_scan = waiver->as_bool();
   }
   return feeder;
 }
@@ -26,6 +30,9 @@ std::string format_feeder(const FeederConfig& feeder) {
   if (const auto& stage = feeder.underfrequency) {
     text += fmt::format("underfrequency_hz = {}\nunderfrequency_delay_ms = {}\n",
                         stage->frequency_hz, stage->delay / 1ms);
+  }
+  if (feeder.allows_slow_frequency_scan) {
+    text += "allows_slow_frequency_scan = true\n";
   }
   return text;
 }

@@ -157,6 +157,8 @@ class EditKeeper {
           get_stage_hz(*earlier) == get_stage_hz(feeder)) {
         feeder = *edited;
       }
+      feeder.allows_slow_frequency_scan =
+          edited != existing.feeders.end() && edited->allows_slow_frequency_scan;
     }
   }
 

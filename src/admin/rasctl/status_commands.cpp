@@ -223,14 +223,16 @@ void print_health(const GridModel& grid, const Json& health, bool lists_all) {
   fmt::print("Active version: {}\n\n", format_value(health.at("active_version")));
   rollout.print("No node is heard.");
 
-  TextTable nodes({"NODE", "LOCATION", "STATE", "VERSION", "HEARD ON A", "HEARD ON B", "ALARMS"});
+  TextTable nodes({"NODE", "LOCATION", "STATE", "VERSION", "HEARD ON A", "HEARD ON B",
+                   "FREQUENCY SCAN MS", "ALARMS"});
   const auto add_node = [&](NodeId id, const std::string& location, const Json& node) {
     const bool is_abnormal = node.at("state") != "current" || !node.at("alarms").empty();
     if (lists_all ||
         (is_abnormal && node.at("state") != "retired" && node.at("state") != "ems_only")) {
       nodes.add_row({to_string(id), location, node.at("state"), node.at("newest_version"),
                      format_time(node.at("heard_at_us").at(0)),
-                     format_time(node.at("heard_at_us").at(1)), node.at("alarms")});
+                     format_time(node.at("heard_at_us").at(1)),
+                     node.value("frequency_scan_ms", Json()), node.at("alarms")});
     }
   };
   for (std::uint32_t index = 0; index < health.at("detectors").size(); ++index) {

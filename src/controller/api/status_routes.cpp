@@ -81,6 +81,8 @@ Json convert_node(const GridModel& grid, const NodeHealth& node, Version active_
   document["heard_at_us"] = {to_microseconds(node.heard_at[0]), to_microseconds(node.heard_at[1])};
   document["alarms"] = std::move(alarms);
   document["key_epochs"] = node.heartbeat.key_epochs;
+  const std::uint16_t scan_ms = node.heartbeat.frequency_scan_ms;
+  document["frequency_scan_ms"] = scan_ms > 0 ? Json(scan_ms) : Json();
   document["undetectable_contingencies"] = list_undetectable_contingencies(grid, node);
   return document;
 }

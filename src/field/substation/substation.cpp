@@ -58,8 +58,6 @@ bool SubstationNode::adopt_default_table(const TableImage& image) {
     selections_.set_default_table(image.id);
     exemption_reporter_.adopt_default(local_default_.list_exemptions());
     overfrequency_relay_.set_default_time(image.id.snapshot_time);
-    underfrequency_relay_.set_grid_first_stage(
-        static_cast<float>(local_default_.get_common().first_stage_millihertz) / 1000);
     adopt_event_sources(image.header);
   }
   return is_valid;
@@ -145,6 +143,9 @@ void SubstationNode::report_unclosed_feeders(Heartbeat& heartbeat) {
 
 void SubstationNode::complete_heartbeat(Heartbeat& heartbeat) {
   heartbeat.journal_version = journal_.get_newest_version();
+  if (const auto interval = underfrequency_relay_.get_scan().get_interval()) {
+    heartbeat.frequency_scan_ms = std::clamp<std::int64_t>(*interval / 1ms, 1, UINT16_MAX);
+  }
   report_unclosed_feeders(heartbeat);
   exemption_reporter_.add_report(heartbeat);
   if (!clock_.is_confirmed()) {
@@ -245,6 +246,7 @@ void SubstationNode::process_frequency(const PointSample& frequency, TimePoint r
   for (const FeederId feeder : overfrequency_relay_.select_feeders(frequency, measured_at, now)) {
     breakers_.close(feeder, now, actions_.commands);
   }
+  set_alarm(FieldAlarm::frequency_scan_slow, underfrequency_relay_.lacks_waiver());
   set_alarm(FieldAlarm::overfrequency_reclose,
             overfrequency_relay_.has_operated_recently(measured_at));
 }

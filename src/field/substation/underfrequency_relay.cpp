@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/time_units.hpp"
+#include "field/substation/frequency_limits.hpp"
 
 namespace ras {
 namespace {
@@ -17,23 +18,13 @@ constexpr float min_rise_hz = 0.01F;
 constexpr float assumed_fall_hz_per_s = 1;
 /// The most that generators withstand.
 constexpr double max_plausible_fall_hz_per_s = 2;
-/// A fall of this much in one scan is a disturbance, which makes a larger one in the next credible.
-constexpr float min_disturbance_step_hz = 0.05F;
 /// No grid falls this far below the first stage so soon after crossing it. A transducer that fails
 /// to the end of its range does.
 constexpr float failure_depth_hz = 2;
 constexpr Duration max_failure_time = 200ms;
-/// Of a meter that shows no slower scan.
-constexpr Duration assumed_scan_interval = 250ms;
-/// The mean delay of a stage. With any meter, stages that are crossed within it trip together.
-constexpr Duration typical_stage_delay = 300ms;
-constexpr double typical_stage_spacing_hz = 0.2;
-/// A longer time between two values is taken for a deadband.
-constexpr Duration max_scan_interval = 1s;
-/// Generators disconnect this far below the first stage. No stage waits if the latest rate of fall
-/// reaches that within release_lead.
-constexpr float max_waiting_depth_hz = 1.3F;
-constexpr Duration release_lead = 500ms;
+/// A slow meter that crosses a stage by such a step follows the fall as closely as a fast one. So
+/// does a fast meter whose deadband, of up to half of this, makes it seem slow.
+constexpr float max_tracking_step_hz = 0.1F;
 
 bool is_retransmission(const PointSample& sample, const PointSample& previous) {
   return sample.value == previous.value && sample.measured_at == previous.measured_at &&
@@ -44,81 +35,27 @@ bool is_retransmission(const PointSample& sample, const PointSample& previous) {
 
 UnderfrequencyRelay::UnderfrequencyRelay(std::span<const FeederConfig> feeders) {
   for (const FeederConfig& feeder : feeders) {
+    has_waiver_ |= feeder.allows_slow_frequency_scan;
     if (feeder.underfrequency) {
-      elements_.push_back({feeder.feeder, *feeder.underfrequency});
+      elements_.push_back(
+          {feeder.feeder, *feeder.underfrequency, feeder.allows_slow_frequency_scan});
       first_stage_hz_ = std::max(first_stage_hz_, feeder.underfrequency->frequency_hz);
     }
   }
 }
 
-// A meter that has sent no other value by its scan's timeout has measured the same one again.
-std::optional<Duration> UnderfrequencyRelay::find_blocking_time(float step_hz) const {
-  const Duration measured_interval = previous_step_hz_ < min_disturbance_step_hz
-                                         ? scans_.find_interval().value_or(Duration{})
-                                         : Duration{};
-  for (const Duration interval :
-       {std::max(measured_interval, assumed_scan_interval), assumed_scan_interval}) {
-    if (step_hz > max_plausible_fall_hz_per_s * to_seconds(interval)) {
-      return compute_scan_timeout(interval);
-    }
-  }
-  return std::nullopt;
-}
-
-void UnderfrequencyRelay::update_excursion(const PointSample& frequency,
-                                           const PointSample& previous, Duration now) {
-  if (!frequency.is_valid || frequency.value >= get_grid_first_stage_hz()) {
-    excursion_.reset();
-  } else if (!excursion_) {
-    excursion_ = Excursion{now};
-  }
-  if (previous.is_valid && frequency.value == previous.value) {
-    return;
-  }
-  const Duration interval =
-      std::min(now - std::exchange(value_changed_at_, now), max_scan_interval);
-  if (excursion_ && previous.is_valid && interval > 0us) {
-    excursion_->min_scan_interval =
-        std::min(excursion_->min_scan_interval.value_or(interval), interval);
-    excursion_->latest_fall_hz_per_s =
-        std::max(0.0, (previous.value - frequency.value) / to_seconds(interval));
-    excursion_->max_fall_hz_per_s =
-        std::max(excursion_->max_fall_hz_per_s, excursion_->latest_fall_hz_per_s);
-  }
-}
-
-std::optional<Duration> UnderfrequencyRelay::find_slow_scan_interval() const {
-  return excursion_ && excursion_->min_scan_interval > typical_stage_delay
-             ? excursion_->min_scan_interval
-             : std::nullopt;
-}
-
-Duration UnderfrequencyRelay::compute_release_time(float stage_hz) const {
-  const auto interval = find_slow_scan_interval();
-  if (!interval || previous_.value - excursion_->latest_fall_hz_per_s * to_seconds(release_lead) <
-                       get_grid_first_stage_hz() - max_waiting_depth_hz) {
-    return Duration::min();
-  }
-  const double immediate_hz =
-      get_grid_first_stage_hz() - excursion_->max_fall_hz_per_s * to_seconds(typical_stage_delay);
-  const auto rank =
-      static_cast<int>(std::ceil((immediate_hz - stage_hz) / typical_stage_spacing_hz));
-  // The first scan after a trip includes the fall before it, so only the second shows a rise.
-  return rank > 0
-             ? excursion_->started_at + (2 * rank - 1) * *interval + compute_scan_timeout(*interval)
-             : Duration::min();
+bool UnderfrequencyRelay::lacks_waiver() const {
+  return scan_.is_slow() &&
+         !(has_waiver_ && std::ranges::all_of(elements_, &Element::allows_slow_scan));
 }
 
 void UnderfrequencyRelay::observe(const PointSample& frequency, Duration now) {
   const PointSample previous = std::exchange(previous_, frequency);
   const bool had_measurement = previous.is_valid;
   const float step_hz = had_measurement ? previous.value - frequency.value : 0;
-  const auto blocking_time = find_blocking_time(step_hz);
-  if (!is_retransmission(frequency, previous)) {
-    scans_.add_scan(now);
-    previous_step_hz_ = step_hz;
-  }
-  update_excursion(frequency, previous, now);
+  const bool is_step_plausible =
+      step_hz <= max_plausible_fall_hz_per_s * to_seconds(max_frequency_scan);
+  scan_.observe(frequency, now);
   if (frequency.is_valid) {
     crossed_at_ =
         frequency.value < first_stage_hz_ ? std::optional(crossed_at_.value_or(now)) : std::nullopt;
@@ -133,14 +70,20 @@ void UnderfrequencyRelay::observe(const PointSample& frequency, Duration now) {
       element.blocked_until = Duration::min();
     }
     if (!is_below) {
-      element = {element.feeder, element.stage};
+      element = {element.feeder, element.stage, element.allows_slow_scan};
     } else if (!element.below_since) {
+      if (const bool is_tracked = had_measurement && step_hz <= max_tracking_step_hz &&
+                                  previous.value >= element.stage.frequency_hz;
+          scan_.is_slow() && !element.allows_slow_scan && !is_tracked) {
+        continue;
+      }
       const std::chrono::duration<float> fall_time(
           had_measurement ? 0
                           : (first_stage_hz_ - element.stage.frequency_hz) / assumed_fall_hz_per_s);
       element.below_since = now + std::chrono::round<std::chrono::milliseconds>(fall_time);
-      if (blocking_time) {
-        element.blocked_until = now + *blocking_time;
+      // A meter that has sent no other value by its scan's timeout has measured the same one again.
+      if (!is_step_plausible) {
+        element.blocked_until = now + compute_scan_timeout(max_frequency_scan);
       }
       element.reference_hz = frequency.value;
     } else if (frequency.value >= element.reference_hz + min_rise_hz) {
@@ -148,16 +91,12 @@ void UnderfrequencyRelay::observe(const PointSample& frequency, Duration now) {
       element.due_at.reset();
       element.reference_hz = frequency.value;
       element.has_restarted = true;
-      if (const auto interval = find_slow_scan_interval()) {
-        element.blocked_until = now + compute_scan_timeout(*interval);
-      }
     } else if (!element.has_operated) {
       if (!element.has_restarted) {
         element.reference_hz = std::min(element.reference_hz, frequency.value);
       }
       element.due_at =
-          std::max({now, *element.below_since + element.stage.delay, element.blocked_until,
-                    compute_release_time(element.stage.frequency_hz)});
+          std::max({now, *element.below_since + element.stage.delay, element.blocked_until});
     }
   }
 }

@@ -345,13 +345,15 @@ enum class FieldAlarm : std::uint8_t {
   station_lan_failure,
   signal_disagreement,
   overfrequency_reclose,
+  frequency_scan_slow,
 };
-inline constexpr std::array<std::string_view, 6> field_alarm_names = {"degraded",
+inline constexpr std::array<std::string_view, 7> field_alarm_names = {"degraded",
                                                                       "clock_suspect",
                                                                       "disk_failure",
                                                                       "station_lan_failure",
                                                                       "signal_disagreement",
-                                                                      "overfrequency_reclose"};
+                                                                      "overfrequency_reclose",
+                                                                      "frequency_scan_slow"};
 
 /// What a node's own files were provisioned for.
 struct ProvisionedModel {
@@ -419,11 +421,14 @@ struct Heartbeat {
   std::optional<HeldExemptions> exemptions;
   /// From a detector whose supply has just returned: see PowerReadings::frequency.
   bool needs_frequency = false;
+  /// From a substation: the scan of its frequency meter; 0 until that is measured.
+  std::uint16_t frequency_scan_ms = 0;
 
   RAS_FIELDS(sent_at, time_request, newest_table, newest_table_received_at, default_table,
              alarm_mask, drop_counts, key_epochs, failed_paths, timing_digest, elements,
              provisioned_model, openings, is_close_blocked, journal_version, failed_restoration_at,
-             unclosed_feeders, supported_format_level, exemptions, needs_frequency)
+             unclosed_feeders, supported_format_level, exemptions, needs_frequency,
+             frequency_scan_ms)
 };
 
 /// To the sender of a Heartbeat that has a time_request.

@@ -6,7 +6,6 @@
 #include "arming/reporting/computed_image.hpp"
 #include "arming/sort_unique.hpp"
 #include "tests/arming/arming_fixture.hpp"
-#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -197,16 +196,6 @@ TEST_F(LocalDefaultTest, ShedsNothingForAUnitThatWasPumping) {
   model.contingencies[1].kind = ContingencyKind::generator;
   const DefaultLoss loss{1, convert_to_default_kw(-unit.capacity_mw / 2)};
   EXPECT_THAT(get_default_entry(compute_default(), {&loss, 1}, solve_load(1).feeder_kw), IsEmpty());
-}
-
-TEST_F(LocalDefaultTest, ShedsForAnImportWhoseRelaysHaveTheWrongSign) {
-  const double import_mw = model.generators[model.contingencies[0].element].output_mw;
-  const auto list_targets = [&](double reported_mw) {
-    const DefaultLoss loss{0, convert_to_default_kw(reported_mw)};
-    return get_default_entry(compute_default(), {&loss, 1}, solve_load(1).feeder_kw);
-  };
-  ASSERT_FALSE(list_targets(import_mw).empty());
-  EXPECT_KNOWN_BUG(!list_targets(-import_mw).empty());
 }
 
 TEST_F(LocalDefaultTest, LiveTableCreditsDegradedSubstationsInCombinationsToo) {

@@ -3,7 +3,6 @@
 #include <set>
 
 #include "tests/deterministic/small_scenario.hpp"
-#include "tests/support/known_bugs.hpp"
 
 namespace ras::sim::deterministic {
 namespace {
@@ -199,16 +198,62 @@ step = [
   }
 }
 
-TEST(LocalDefault, ReplacesTheQuotaOfADeadSubstation) {
-  SimulatedRun run = simulate_small_scenario(R"(
+TEST(LocalDefault, DeadSubstationsCostOnlyTheirOwnQuotas) {
+  const auto simulate_line_loss = [](std::string_view step) {
+    return simulate_small_scenario(fmt::format(R"(
 duration_s = 20
 step = [
-  {at_s = 1, action = "kill", nodes = "controllers"},
-  {at_s = 9, action = "kill", nodes = "substations:50%"},
-  {at_s = 13, action = "trip", contingencies = [9]},
+  {{at_s = 1, action = "kill", nodes = "controllers"}},
+  {}
+  {{at_s = 13, action = "trip", contingencies = [9]}},
+])",
+                                               step));
+  };
+  SimulatedRun intact = simulate_line_loss("");
+  SimulatedRun damaged =
+      simulate_line_loss(R"({at_s = 9, action = "kill", nodes = "substations:50%"},)");
+  const nlohmann::json dead_nodes = damaged.records["steps"].at(1).at("nodes");
+  const auto list_live_trips = [&](SimulatedRun& run) {
+    std::set<FeederId> feeders;
+    for (const auto& command : run.records["breakers"]) {
+      const std::string node = fmt::format("substation:{}", command.at("substation").get<int>());
+      if (std::ranges::count(dead_nodes, nlohmann::json(node)) == 0) {
+        feeders.insert(command.at("feeder").get<FeederId>());
+      }
+    }
+    return feeders;
+  };
+  ASSERT_LT(damaged.records["breakers"].size(), intact.records["breakers"].size());
+  EXPECT_EQ(list_live_trips(damaged), list_live_trips(intact));
+  const auto& episode = damaged.records["physics"].at(0);
+  EXPECT_LE(episode.at("max_loading_percent"), episode.at("max_loading_without_shed_percent"));
+}
+
+TEST(LocalDefault, ShedsForAnImportWhoseRelaysHaveTheWrongSign) {
+  SimulatedRun run = simulate_small_scenario(R"(
+duration_s = 28
+step = [
+  {at_s = 0, action = "scale_inputs", nodes = "detectors", scale = -1},
+  {at_s = 5, action = "kill", nodes = "controllers"},
+  {at_s = 8, action = "restart", nodes = "detectors"},
+  {at_s = 20, action = "trip", contingencies = [0]},
 ])");
-  const double loading_percent = run.records["physics"].at(0).at("max_loading_percent");
-  EXPECT_KNOWN_BUG(loading_percent <= 100);
+  EXPECT_GT(run.findings.physical_outcome.shed_mw["default"], 170);
+  EXPECT_GT(run.findings.physical_outcome.min_frequency_hz, 49.1);
+}
+
+TEST(LocalDefault, HalfWithoutAQuorumOrTheFirstSharesTripsNoStage) {
+  SimulatedRun run = simulate_scenario(parse_scenario(R"(
+duration_s = 26
+seed = 8801
+grid = {substations = 60, zones = 6, feeders = 300, contingencies = 20}
+system = {telemetry_per_s = 3000}
+step = [
+  {at_s = 1, action = "partition", nodes = ["zone:0", "zone:1", "zone:3", "controller:0", "controller:1", "controller:2"], from = ["zone:2", "zone:4", "zone:5", "controller:3", "controller:4"]},
+  {at_s = 18, action = "trip", contingencies = [0]},
+])"));
+  EXPECT_TRUE(run.findings.physical_outcome.is_secure());
+  EXPECT_EQ(run.findings.physical_outcome.shed_mw["underfrequency"], 0);
 }
 
 TEST(LastTable, JammedBreakersAreReplacedWithoutALeader) {
@@ -294,7 +339,7 @@ TEST(LocalDefault, ASubstationThatMissedTheLastTablesAddsNoShare) {
 
 TEST(LocalDefault, ASubstationThatMissedTheLastTablesAddsNoShareAfterEveryNodeRestarts) {
   const double expected_mw = simulate_shed_mw("detectors");
-  EXPECT_KNOWN_BUG(simulate_shed_mw("substations") < 1.1 * expected_mw);
+  EXPECT_NEAR(simulate_shed_mw("substations"), expected_mw, 0.1 * expected_mw);
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
+#include "scheme/protocol/default_layout.hpp"
 #include "scheme/protocol/target_bitmap.hpp"
 #include "tests/field/substation_fixture.hpp"
-#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -13,12 +13,13 @@ class DefaultEngineTest : public SubstationTest {
  protected:
   DefaultEngineTest() { restart_on_default(); }
 
-  std::vector<FeederId> lose_power(ContingencyId contingency,
-                                   std::optional<std::int32_t> power_kw) {
+  std::vector<FeederId> lose_power(ContingencyId contingency, std::optional<std::int32_t> power_kw,
+                                   std::optional<DefaultStart> start = std::nullopt) {
     advance_to(now + 1500ms);
     event = make_event(contingency, default_version);
     event.id.sequence = ++sequence;
     event.power_kw = power_kw;
+    event.default_start = start;
     return deliver_event();
   }
 
@@ -33,6 +34,7 @@ class DefaultEngineTest : public SubstationTest {
     return feeders;
   }
 
+  const std::uint32_t held_layout = compute_layout_id({TimePoint(1s)});
   EventRecord event;
   std::uint32_t sequence = 0;
 };
@@ -53,19 +55,30 @@ TEST_F(DefaultEngineTest, QuotaFollowsThePreFaultFlowIfTheEventNamesAMissingTabl
   EXPECT_THAT(take_commands(), ElementsAre("0 default 0 1-1", "1 default 0 1-1"));
 }
 
-TEST_F(DefaultEngineTest, RemovedShareIsAReserveUnlessACapMayHaveRemovedIt) {
-  StackRange range{{TimePoint(1s)}, TimePoint(2s), 20'000, 28'000};
-  deliver(detector_a, LossHistory{{}, range});
-  EXPECT_THAT(lose_power(0, 90'000), IsEmpty());
+TEST_F(DefaultEngineTest, IntervalStartsWhereTheReportSaysWhateverWasCounted) {
+  EXPECT_THAT(lose_power(0, 90'000, DefaultStart{held_layout, 40'000}), IsEmpty());
+  EXPECT_THAT(lose_power(0, 13'500, DefaultStart{held_layout, 20'000}), ElementsAre(0, 1));
+}
 
-  // The remaining 21 MW of shares stand for 30 MW of load.
-  range.interval = {20'000, 0, 21'000};
-  deliver(detector_a, LossHistory{{}, range});
-  advance_to(now + 6s);
-  EXPECT_THAT(lose_power(0, 30'000), IsEmpty());
-  EXPECT_THAT(lose_power(0, 4'000), ElementsAre(0, 1));
-  advance_to(now + 6s);
-  EXPECT_THAT(lose_power(0, 30'000), IsEmpty());
+TEST_F(DefaultEngineTest, AddsTheLossesThatWereInFlightToTheReportsStart) {
+  EXPECT_THAT(lose_power(0, 20'000, DefaultStart{held_layout, 0}), IsEmpty());
+  // A step of the same supply is another loss.
+  advance_to(now + 100ms);
+  event.id.sequence = ++sequence;
+  event.detected_at += 100ms;
+  event.power_kw = 20'000;
+  event.remaining_kw = 6'500;
+  EXPECT_THAT(deliver_event(), ElementsAre(0, 1));
+}
+
+TEST_F(DefaultEngineTest, ShedsNoShareButItsQuotaForAnotherLayout) {
+  EXPECT_THAT(lose_power(0, 90'000, DefaultStart{held_layout + 1, 0}), IsEmpty());
+  EXPECT_THAT(lose_power(1, 16'000, DefaultStart{held_layout + 1, 0}), ElementsAre(0, 1));
+}
+
+TEST_F(DefaultEngineTest, NegativePowerIsASupplyOnlyIfTheDetectorKnowsItsSignIsInverted) {
+  EXPECT_THAT(lose_power(0, -3'500, DefaultStart{held_layout, 30'000}), IsEmpty());
+  EXPECT_THAT(lose_power(0, -3'500, DefaultStart{held_layout, 30'000, true}), ElementsAre(0, 1));
 }
 
 TEST_F(DefaultEngineTest, NewFilesProtectAFeederThatTheStoredDefaultDoesNot) {

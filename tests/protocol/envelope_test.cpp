@@ -167,7 +167,7 @@ TEST(Envelope, LargestMessagesFitOneDatagram) {
   const TableId table{time, 1ULL << 40, UINT64_MAX};
   EventRecord event{{60'000, UINT32_MAX}, time, table, 85ms, INT32_MIN, -170ms, true};
   event.remaining_kw = event.witness_kw = INT32_MIN;
-  event.default_start = {UINT32_MAX, INT32_MIN};
+  event.default_start = {UINT32_MAX, INT32_MIN, true};
   event.manual_shed_kw = UINT32_MAX;
   EventRecord earlier = event;
   earlier.detected_at -= 10s;

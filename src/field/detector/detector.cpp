@@ -64,7 +64,8 @@ Detector::Detector(NodeId self, SchemeLayout layout, std::vector<MonitoredElemen
     : FieldNode(self, std::move(layout), std::nullopt, clocks),
       losses_(select_watched(std::move(elements), layout_, self), layout_.contingency_sites.size(),
               clocks.monotonic),
-      broadcaster_(self) {
+      broadcaster_(self),
+      default_stamper_(default_table) {
   set_default_table(default_table);
   // Until a table arrives, only an element with two sites is known to be a line.
   for (ContingencyId id = 0; id < layout_.contingency_sites.size(); ++id) {
@@ -107,7 +108,13 @@ void Detector::report_event(const Detection& detection, TimePoint now) {
     event.clock_correction = 0us;
   }
   event.manual_shed_kw = manual_sheds_.sum_load_kw(events_.choose_table(event));
+  if (event.table.version == default_version) {
+    event.default_start = default_stamper_.make_start(event);
+  }
   events_.add_report(event, now);
+  if (const EventRecord* const preferred = events_.find_loss(event)) {
+    default_stamper_.add_report(*preferred);
+  }
   broadcaster_.add_event(event, now, detection.pre_fault_kw);
   actions_.losses.push_back(event.id);
   // The controllers hear the broadcast too, so the acknowledged copy can follow the trips.
@@ -142,6 +149,8 @@ void Detector::process_notice(const EventNotice& notice, TimePoint now) {
                                       get_step_kind(notice.event));
     if (const EventRecord* const preferred = events_.find_loss(notice.event)) {
       losses_.add_preferred_report(*preferred, {clock_.get_monotonic(now), now});
+      default_stamper_.add_report(*preferred);
+      journal_.review_queue(now);
     }
     broadcaster_.review_targets(now);
   }
@@ -169,7 +178,6 @@ bool Detector::process_message(const ReceivedMessage& received, TimePoint now) {
       table_server_.answer_request(
           received.sender, *request, now, actions_.messages,
           newest != nullptr && now < newest->received_at + timing::push_pacing);
-      relay_removed_shares(received.sender, *request);
       if (const CachedTable* const table = tables_.find_usable(now);
           request->loss_count &&
           (table == nullptr || table->id.snapshot_time <= request->loss_count->since)) {
@@ -207,23 +215,16 @@ bool Detector::process_message(const ReceivedMessage& received, TimePoint now) {
   return true;
 }
 
-void Detector::relay_removed_shares(NodeId sender, const TableRequest& request) {
-  // A detector that holds a table serves that instead.
-  if (tables_.find_newest() != nullptr) {
-    removed_shares_ = {};
-  } else if (sender.role == Role::substation && request.removed_shares) {
-    if (const auto range = removed_shares_.add_report(sender.index, *request.removed_shares)) {
-      actions_.messages.push_back({Destination::to_node(sender), LossHistory{{}, range}});
-    }
-  }
-}
-
-void Detector::process_table(const TableImage& /*image*/, const SharedFragments& fragments,
+void Detector::process_table(const TableImage& image, const SharedFragments& fragments,
                              TimePoint now) {
   table_server_.add_table(fragments);
   broadcaster_.review_targets(now);
+  if (image.id.version == default_version) {
+    default_stamper_.set_default_table(image.id);
+  }
   if (const CachedTable* const newest = tables_.find_newest()) {
     losses_.set_steps_enabled(get_format_level() >= FormatLevel::level_1);
+    default_stamper_.rebase(*newest);
     EventNumbering& numbering = losses_.get_numbering();
     for (const auto& [contingency, sequence] : newest->header.covered_counts) {
       numbering.add_covered_sequence(contingency, sequence);
@@ -246,6 +247,7 @@ void Detector::process_table(const TableImage& /*image*/, const SharedFragments&
       }
     }
   }
+  journal_.review_queue(now);
   // The heartbeat acknowledges the table, and the leader settles it once all detectors have.
   send_heartbeat(now);
 }
@@ -270,7 +272,13 @@ void Detector::send_reports(TimePoint now) {
     unreported_.clear();
   }
   broadcaster_.handle_timer(events_, tables_, now, actions_.messages);
-  send_telemetry(losses_.take_samples(instant), false, clock_.get_monotonic(now));
+  const std::vector<PointSample> samples = losses_.take_samples(instant);
+  if (!samples.empty() && tables_.find_usable(now) != nullptr) {
+    for (const PointSample& sample : samples) {
+      default_stamper_.observe_power(sample);
+    }
+  }
+  send_telemetry(samples, false, clock_.get_monotonic(now));
   set_alarm(FieldAlarm::signal_disagreement, losses_.has_disagreement(instant.monotonic));
   send_power_readings(instant);
   if (losses_.needs_frequency() && instant.monotonic >= frequency_due_at_) {

@@ -5,7 +5,6 @@
 #include "field/detector/loss_detector.hpp"
 #include "field/detector/manual_sheds.hpp"
 #include "field/detector/partner_link.hpp"
-#include "field/detector/removed_shares.hpp"
 #include "field/detector/report_journal.hpp"
 #include "field/field_node.hpp"
 #include "scheme/protocol/table_server.hpp"
@@ -52,7 +51,6 @@ class Detector final : public FieldNode {
   }
 
   void queue_detections(std::span<const Detection> detections);
-  void relay_removed_shares(NodeId sender, const TableRequest& request);
   void send_reports(TimePoint now);
   void send_power_readings(Instant now);
   void report_event(const Detection& detection, TimePoint now);
@@ -70,9 +68,9 @@ class Detector final : public FieldNode {
   EventStamper stamper_{self_.index};
   ManualSheds manual_sheds_{layout_.controller_count};
   EventBroadcaster broadcaster_;
-  ReportJournal journal_{confirmations_};
+  DefaultStamper default_stamper_;
+  ReportJournal journal_{confirmations_, default_stamper_};
   TableServer table_server_{detector_repair_budget};
-  RemovedShares removed_shares_;
   /// The tests that have been started, with their detection times.
   std::map<EventId, TimePoint> tests_;
 };

@@ -2,6 +2,7 @@
 
 #include "base/codec.hpp"
 #include "scheme/protocol/digest.hpp"
+#include "scheme/protocol/timing.hpp"
 
 namespace ras {
 namespace {
@@ -12,8 +13,9 @@ constexpr std::uint8_t report_journal_format_version = 1;
 
 struct StoredReports {
   std::vector<EventRecord> unacknowledged;
+  DefaultStamper::State default_state;
 
-  RAS_FIELDS(unacknowledged)
+  RAS_FIELDS(unacknowledged, default_state)
 };
 
 std::optional<StoredReports> decode_reports(ByteView bytes) {
@@ -32,6 +34,7 @@ bool ReportJournal::load_file(ByteView stored, TimePoint now) {
   for (const EventRecord& report : content->unacknowledged) {
     confirmations_.restore_item({report}, now);
   }
+  default_stamper_.restore_state(content->default_state);
   written_revision_ = confirmations_.get_revision();
   return true;
 }
@@ -40,10 +43,14 @@ void ReportJournal::review_queue(TimePoint now) {
   if (confirmations_.get_revision() != written_revision_) {
     file_.mark_changed(now + report_write_delay);
   }
+  // Every detector writes this at once, so it waits until the trips are over.
+  if (default_stamper_.take_change()) {
+    file_.mark_changed(now + timing::trip_deadline);
+  }
 }
 
 FileWrite ReportJournal::make_write() const {
-  StoredReports content;
+  StoredReports content{.default_state = default_stamper_.get_state()};
   for (const ConfirmationQueue::Item& item : confirmations_.get_items()) {
     content.unacknowledged.push_back(*item.event);
   }
@@ -59,7 +66,8 @@ void ReportJournal::handle_timer(TimePoint now, std::vector<FileWrite>& writes) 
 }
 
 void ReportJournal::handle_stop(std::vector<FileWrite>& writes) const {
-  if (confirmations_.get_revision() != written_revision_ || file_.has_failed()) {
+  if (confirmations_.get_revision() != written_revision_ || file_.has_failed() ||
+      file_.get_deadline() != no_deadline) {
     writes.push_back(make_write());
   }
 }

@@ -1,16 +1,19 @@
 #pragma once
 
 #include "field/confirmation_queue.hpp"
+#include "field/detector/default_stamper.hpp"
 #include "field/field_actions.hpp"
 #include "field/substation/file_state.hpp"
 
 namespace ras {
 
-/// Keeps a detector's unacknowledged reports across restarts. Each is written after it was sent.
+/// Keeps a detector's unacknowledged reports, and its state of the local default, across restarts.
+/// Each report is written after it was sent.
 class ReportJournal {
  public:
-  /// confirmations must outlive this.
-  explicit ReportJournal(ConfirmationQueue& confirmations) : confirmations_(confirmations) {}
+  /// The arguments must outlive this.
+  ReportJournal(ConfirmationQueue& confirmations, DefaultStamper& default_stamper)
+      : confirmations_(confirmations), default_stamper_(default_stamper) {}
 
   /// Queues the stored reports again. Returns false, and schedules a rewrite, if the file is
   /// damaged.
@@ -19,7 +22,7 @@ class ReportJournal {
   void handle_timer(TimePoint now, std::vector<FileWrite>& writes);
   /// Appends a write if the file differs from the queue.
   void handle_stop(std::vector<FileWrite>& writes) const;
-  /// Schedules a write if the queue has changed.
+  /// Schedules a write if the queue or the default's state has changed.
   void review_queue(TimePoint now);
   FileState& get_file_state() { return file_; }
   const FileState& get_file_state() const { return file_; }
@@ -28,6 +31,7 @@ class ReportJournal {
   FileWrite make_write() const;
 
   ConfirmationQueue& confirmations_;
+  DefaultStamper& default_stamper_;
   std::uint64_t written_revision_ = 0;
   FileState file_;
 };

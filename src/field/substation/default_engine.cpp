@@ -6,6 +6,7 @@
 
 #include "field/table_store.hpp"
 #include "scheme/protocol/balance_step.hpp"
+#include "scheme/protocol/default_layout.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/default_codec.hpp"
 #include "scheme/table/entry.hpp"
@@ -56,6 +57,7 @@ bool DefaultEngine::adopt(const TableImage& image) {
                        [&](FeederId feeder) { return breakers_.has_feeder(feeder); });
   std::ranges::sort(protected_feeders_);
   default_id_ = image.id;
+  default_layout_ = compute_layout_id(default_id_);
   update_newest_protection();
   original_quotas_ = substation_.quotas;
   original_interval_ = compute_stack_interval(common_, substation_, {});
@@ -81,8 +83,10 @@ void DefaultEngine::update_interval() {
   set_stack_interval(original_interval_, common_, substation_);
   if (gaps_default_id_ && gaps_.empty()) {
     history_.interval.reset();
+    history_.gap_layout.reset();
   } else if (gaps_default_id_ == default_id_) {
     history_.interval = compute_stack_interval(common_, substation_, gaps_);
+    history_.gap_layout = compute_layout_id(default_id_, gaps_);
   }
   set_stack_interval(history_.interval.value_or(original_interval_), common_, substation_);
 }
@@ -92,7 +96,6 @@ void DefaultEngine::rebase(const TableId& table, const TableHeader& header) {
     return;
   }
   history_.base_time = relief_time_ = table.snapshot_time;
-  recent_depth_kw_ = 0;
   gaps_ = header.default_gaps;
   gaps_default_id_ = header.default_table;
   update_newest_protection();
@@ -114,37 +117,6 @@ LossCount DefaultEngine::get_loss_count() const {
   return {history_.base_time, static_cast<std::uint32_t>(count)};
 }
 
-StackRange DefaultEngine::get_removed_shares() const {
-  StackRange range{default_id_, history_.base_time, original_interval_.start_kw,
-                   original_interval_.start_kw,
-                   StackInterval{substation_.start_kw, 0, common_.stack_kw}};
-  for (std::size_t index = gaps_default_id_ == default_id_ ? gaps_.size() : 0; index-- > 0;) {
-    if (gaps_[index].end_kw == range.start_kw) {
-      const std::int64_t earlier_kw = index == 0 ? 0 : gaps_[index - 1].total_kw;
-      range.start_kw -= static_cast<std::int32_t>(
-          std::clamp<std::int64_t>(gaps_[index].total_kw - earlier_kw, 0, range.start_kw));
-      if (gaps_[index].is_capped) {
-        range.interval.reset();
-      }
-    }
-  }
-  return range;
-}
-
-void DefaultEngine::remove_own_share(const StackRange& range) {
-  if (range.default_table == default_id_ && range.snapshot_time > history_.base_time &&
-      range.start_kw <= original_interval_.start_kw &&
-      original_interval_.start_kw + original_interval_.share_kw <= range.end_kw) {
-    // No loss exceeds a stack of max_default_kw, so the share is then no reserve either.
-    StackInterval interval = range.interval.value_or(StackInterval{.stack_kw = max_default_kw});
-    interval.share_kw = 0;
-    interval.is_capped = !range.interval && history_.interval && history_.interval->is_capped;
-    history_.interval = interval;
-    gaps_default_id_.reset();
-    update_interval();
-  }
-}
-
 void DefaultEngine::restore_loss(std::int64_t loss_kw, const DefaultHistory& history) {
   const auto limit_power = [](std::int64_t power_kw) {
     return std::clamp<std::int64_t>(power_kw, 0, max_default_kw);
@@ -152,6 +124,7 @@ void DefaultEngine::restore_loss(std::int64_t loss_kw, const DefaultHistory& his
   state_.loss_kw = limit_power(loss_kw);
   history_.base_time = history.base_time;
   history_.interval = history.interval;
+  history_.gap_layout = history.gap_layout;
   update_interval();
   for (CountedLoss loss : history.losses | std::views::take(max_loss_count)) {
     loss.added = {limit_power(loss.added.loss_kw)};
@@ -202,36 +175,39 @@ void DefaultEngine::measure_loads() {
 DefaultDemand DefaultEngine::count_loss(const EventRecord& event, TimePoint now) {
   // The generators have taken up the rounding error of a much earlier shed.
   if (std::chrono::abs(now - std::exchange(counted_at_, now)) > frequency_rise_time) {
-    carry_kw_ = recent_depth_kw_ = 0;
+    carry_kw_ = 0;
   }
   decay_relief(now);
-  const std::int64_t start_kw = std::max<std::int64_t>(state_.loss_kw, common_.headroom_kw);
+  state_.loss_kw = get_start_kw(event);
   DefaultDemand demand = apply_loss(event);
-  demand.share_kw += cover_reserve_kw(std::max<std::int64_t>(0, state_.loss_kw - start_kw));
+  demand.share_kw = has_layout(event) ? demand.share_kw : 0;
   return demand;
 }
 
-// The removed shares form a reserve, in their order, for the depth beyond all load of the remaining
-// ones. Only recent losses count, since a crew may have closed the feeders of earlier ones.
-std::int64_t DefaultEngine::cover_reserve_kw(std::int64_t depth_kw) {
-  recent_depth_kw_ += depth_kw;
-  if (substation_.share_kw > 0 || !history_.interval || history_.interval->is_capped) {
-    return 0;
+// A default from before format level 1 can be in nodes that know no DefaultStart.
+bool DefaultEngine::has_layout(const EventRecord& event) const {
+  return !event.default_start || common_.secure_deficit_kw == 0 ||
+         event.default_start->layout == history_.gap_layout.value_or(default_layout_);
+}
+
+std::int64_t DefaultEngine::get_start_kw(const EventRecord& event) const {
+  if (!event.default_start || common_.secure_deficit_kw == 0) {
+    return state_.loss_kw;
   }
-  // Shares are sized for light load.
-  const double load_ratio = static_cast<double>(compute_load_permille(substation_, load_kw_)) /
-                            std::max(1, common_.light_load_permille);
-  const std::int64_t start_kw =
-      std::int64_t{convert_to_default_kw(std::max(1.0, load_ratio) * common_.stack_kw / 1000)} +
-      std::max(0, original_interval_.start_kw - substation_.start_kw);
-  const auto compute_covered_kw = [&](std::int64_t end_kw) {
-    return std::clamp<std::int64_t>(end_kw - start_kw, 0, original_interval_.share_kw);
-  };
-  return compute_covered_kw(recent_depth_kw_) - compute_covered_kw(recent_depth_kw_ - depth_kw);
+  std::int64_t start_kw = std::clamp(event.default_start->start_kw, 0, max_default_kw);
+  for (const CountedLoss& loss : history_.losses) {
+    start_kw += loss.detected_at >= event.detected_at - default_start_lag ? loss.added.loss_kw : 0;
+  }
+  return start_kw;
 }
 
 DefaultLoss DefaultEngine::make_loss(const EventRecord& event) const {
   DefaultLoss loss{event.id.contingency, get_removed_kw(event)};
+  if (event.default_start && event.default_start->is_inverted && loss.power_kw < 0 &&
+      loss.power_kw > INT32_MIN && loss.contingency < common_.contingencies.size() &&
+      !common_.contingencies[loss.contingency].is_reversed) {
+    loss.power_kw = -*loss.power_kw;
+  }
   for (const CountedLoss& counted : history_.losses) {
     if (is_shared_loss(common_, loss.contingency, counted.contingency,
                        event.detected_at - counted.detected_at)) {

@@ -26,10 +26,6 @@ class DefaultEngine {
   std::int64_t get_loss_kw() const { return state_.loss_kw; }
   const DefaultHistory& get_history() const { return history_; }
   LossCount get_loss_count() const;
-  /// What the newest table has removed from the stack just before this substation's share.
-  StackRange get_removed_shares() const;
-  /// Gives up the share if range is from a later table and includes it. Others have replaced it.
-  void remove_own_share(const StackRange& range);
   /// Continues from the summed loss before a restart, as the other substations do.
   void restore_loss(std::int64_t loss_kw, const DefaultHistory& history);
 
@@ -59,6 +55,8 @@ class DefaultEngine {
   std::int64_t compute_lost_supply_kw(const EventRecord& event) const;
   /// The load that the trip measured, or else the feeder's nominal load; 0 if it is not listed.
   std::int32_t find_trip_kw(const TripRecord& trip) const;
+  /// False if the event names a layout of the stack that this substation does not hold.
+  bool has_layout(const EventRecord& event) const;
   bool has_quota(ContingencyId contingency) const;
   /// Whether the event, after the earlier ones, reaches the shares.
   bool exceeds_headroom(const EventRecord& event) const;
@@ -78,8 +76,8 @@ class DefaultEngine {
   DefaultLoss make_loss(const EventRecord& event) const;
   DefaultDemand apply_loss(const EventRecord& event);
   DefaultDemand count_loss(const EventRecord& event, TimePoint now);
-  /// Adds depth_kw to recent_depth_kw_. Returns the part that falls on a share that was removed.
-  std::int64_t cover_reserve_kw(std::int64_t depth_kw);
+  /// The summed loss from which the event's interval starts.
+  std::int64_t get_start_kw(const EventRecord& event) const;
   void select_table_feeders(const ArmingTable& table, const EventRecord& event);
 
   const SubstationId substation_id_;
@@ -102,11 +100,11 @@ class DefaultEngine {
   /// Those of the newest table, and the default that they refer to.
   std::vector<StackGap> gaps_;
   std::optional<TableId> gaps_default_id_;
+  /// That of the default with no gaps.
+  std::uint32_t default_layout_ = 0;
   DefaultState state_;
   std::int64_t carry_kw_ = 0;
   std::int64_t held_quota_kw_ = 0;
-  /// How much of the stack the losses have covered since carry_kw_ was reset.
-  std::int64_t recent_depth_kw_ = 0;
   DefaultHistory history_;
   TimePoint counted_at_{};
   /// The time for which state_.relief_kw holds.

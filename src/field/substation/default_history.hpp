@@ -22,8 +22,10 @@ struct DefaultHistory {
   std::vector<CountedLoss> losses;
   /// The substation's share without that table's gaps; absent if the table has none.
   std::optional<StackInterval> interval;
+  /// The ID of the layout that interval is of.
+  std::optional<std::uint32_t> gap_layout;
 
-  RAS_FIELDS(base_time, losses, interval)
+  RAS_FIELDS(base_time, losses, interval, gap_layout)
 };
 
 }  // namespace ras

@@ -83,11 +83,13 @@ bool Journal::is_durable(const BreakerOrder& order) const {
 void Journal::set_default_loss(std::int64_t loss_kw, const DefaultHistory& history, bool has_table,
                                TimePoint now) {
   loss_kw = has_table ? 0 : loss_kw;
-  if (loss_kw != default_loss_kw_ ||
+  if (loss_kw != default_loss_kw_ || history.gap_layout != default_history_.gap_layout ||
       (has_table ? !is_near(history.interval, default_history_.interval)
                  : history.interval != default_history_.interval)) {
     default_loss_kw_ = loss_kw;
-    default_history_ = loss_kw == 0 ? DefaultHistory{.interval = history.interval} : history;
+    default_history_ = loss_kw == 0 ? DefaultHistory{.interval = history.interval,
+                                                     .gap_layout = history.gap_layout}
+                                    : history;
     file_.mark_changed(now + timing::trip_deadline);
   }
 }

@@ -121,7 +121,6 @@ void SubstationNode::complete_request(TableRequest& request) const {
         std::min<std::uint32_t>(count.count, events_.find_events_since(count.since).size());
   }
   request.loss_count = count;
-  request.removed_shares = local_default_.get_removed_shares();
 }
 
 void SubstationNode::report_unclosed_feeders(Heartbeat& heartbeat) {
@@ -179,9 +178,6 @@ bool SubstationNode::process_message(const ReceivedMessage& received, TimePoint 
   if (const auto* const history = std::get_if<LossHistory>(&received.message)) {
     for (const EventRecord& report : history->events) {
       trips_.record_missed_loss(report, now);
-    }
-    if (history->removed_shares) {
-      local_default_.remove_own_share(*history->removed_shares);
     }
     return true;
   }

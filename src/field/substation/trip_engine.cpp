@@ -117,9 +117,11 @@ bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool 
   const CachedTable* const table = context_.tables.find(prefix.table);
   if (prefix.table.version == default_version || (is_degraded && table == nullptr)) {
     // A degraded substation has no choice of version to wait for. One that has just started would
-    // use the bitmap of any version that another detector names within the hold.
+    // use the bitmap of any version that another detector names within the hold. One that lacks
+    // the report's layout waits for the preferred report.
     if ((is_degraded && yields_to_version(live, event, prefix.table.version, now)) ||
-        ((!is_degraded || yields_to_partner(event)) && is_held(prefix, now))) {
+        ((!is_degraded || yields_to_partner(event) || !local_default_.has_layout(event)) &&
+         is_held(prefix, now))) {
       return false;
     }
     record_earlier_losses(event, now);

@@ -56,6 +56,9 @@ void UnderfrequencyRelay::observe(const PointSample& frequency, Duration now) {
   const bool is_step_plausible =
       step_hz <= max_plausible_fall_hz_per_s * to_seconds(max_frequency_scan);
   scan_.observe(frequency, now);
+  const Duration expected_scan =
+      scan_.is_slow() ? max_frequency_scan
+                      : std::max(max_frequency_scan, scan_.get_interval().value_or(0ms));
   if (frequency.is_valid) {
     crossed_at_ =
         frequency.value < first_stage_hz_ ? std::optional(crossed_at_.value_or(now)) : std::nullopt;
@@ -83,7 +86,7 @@ void UnderfrequencyRelay::observe(const PointSample& frequency, Duration now) {
       element.below_since = now + std::chrono::round<std::chrono::milliseconds>(fall_time);
       // A meter that has sent no other value by its scan's timeout has measured the same one again.
       if (!is_step_plausible) {
-        element.blocked_until = now + compute_scan_timeout(max_frequency_scan);
+        element.blocked_until = now + compute_scan_timeout(expected_scan);
       }
       element.reference_hz = frequency.value;
     } else if (frequency.value >= element.reference_hz + min_rise_hz) {

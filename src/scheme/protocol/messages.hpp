@@ -39,13 +39,17 @@ struct TableId {
 
 /// Where an event's loss starts in the stack of one local default.
 struct DefaultStart {
-  /// 32 bits of that default's digest.
+  /// From compute_layout_id.
   std::uint32_t layout = 0;
-  /// The summed loss before the event.
+  /// The summed loss, until default_start_lag before the event.
   std::int32_t start_kw = 0;
+  /// The detector measured a negative power while its last table had the element supplying.
+  bool is_inverted = false;
+
+  static constexpr std::size_t min_field_count = 2;
 
   auto operator<=>(const DefaultStart&) const = default;
-  RAS_FIELDS(layout, start_kw)
+  RAS_FIELDS(layout, start_kw, is_inverted)
 };
 
 /// Who has made an EventRecord; see protocol/signed_reports.hpp.
@@ -510,13 +514,12 @@ struct LossCount {
   RAS_FIELDS(since, count)
 };
 
-/// Adjacent shares that the version with snapshot_time has removed from a local default's stack.
+/// Only release 0.2 sends or uses this: adjacent shares that a version has removed from the stack.
 struct StackRange {
   TableId default_table;
   TimePoint snapshot_time{};
   std::int32_t start_kw = 0;
   std::int32_t end_kw = 0;
-  /// The empty interval that each of them has now. Absent if a zone's cap has removed one.
   std::optional<StackInterval> interval;
 
   RAS_FIELDS(default_table, snapshot_time, start_kw, end_kw, interval)
@@ -536,7 +539,6 @@ struct TableRequest {
   std::optional<LossCount> loss_count;
   /// Set while an event from before the sender's start can be open. A LossHistory answers it.
   std::optional<Duration> uptime;
-  /// From a substation: the range, which can be empty, that ends at the start of its share.
   std::optional<StackRange> removed_shares;
 
   RAS_FIELDS(sent_at, table, sections, time_request, loss_count, uptime, removed_shares)
@@ -569,7 +571,6 @@ struct LossHistory {
   static constexpr std::size_t max_full_size = 6;
 
   std::vector<EventRecord> events;
-  /// Set if a table that the recipient has missed removes its share.
   std::optional<StackRange> removed_shares;
 
   RAS_FIELDS(events, removed_shares)

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <map>
+#include <utility>
+
+#include "field/table_store.hpp"
+#include "scheme/protocol/default_layout.hpp"
+#include "scheme/protocol/episode.hpp"
+
+namespace ras {
+
+/// Gives the reports that name no table their DefaultStart; see protocol/default_layout.hpp.
+class DefaultStamper {
+ public:
+  struct Supply {
+    /// In the last table that had it in service.
+    std::int32_t power_kw = 0;
+    /// This detector measured a negative power meanwhile.
+    bool is_inverted = false;
+
+    RAS_FIELDS(power_kw, is_inverted)
+  };
+
+  /// What the detector's journal keeps.
+  struct State {
+    /// The last local default that has been fetched; absent for the provisioned one.
+    std::optional<TableId> default_table;
+    /// Present if the last table had gaps.
+    std::optional<std::uint32_t> gap_layout;
+    /// The last table's snapshot time, or 0 if there has been none, and its summed loss.
+    TimePoint base_time{};
+    std::int64_t base_kw = 0;
+    std::map<ContingencyId, Supply> supplies;
+    /// The preferred reports of supplies from base_time on.
+    std::vector<EventRecord> losses;
+
+    RAS_FIELDS(default_table, gap_layout, base_time, base_kw, supplies, losses)
+  };
+
+  explicit DefaultStamper(const TableId& provisioned_default)
+      : provisioned_default_(provisioned_default) {}
+
+  void restore_state(State state);
+  const State& get_state() const { return state_; }
+  /// Whether the state needs a write that no earlier call has asked for.
+  bool take_change() { return std::exchange(has_changed_, false); }
+
+  void set_default_table(const TableId& table);
+  /// table is the newest version.
+  void rebase(const CachedTable& table);
+  /// Call it only while a table is usable. sample is of a contingency.
+  void observe_power(const PointSample& sample);
+  void add_report(const EventRecord& report);
+
+  /// Absent until the detector has held a table. The substations then use their own sums.
+  std::optional<DefaultStart> make_start(const EventRecord& event) const;
+
+ private:
+  void update_gap_layout();
+  std::int64_t compute_loss_kw(const EventRecord& report) const;
+
+  TableId provisioned_default_;
+  State state_;
+  /// The default that the newest table names, and that table's layout.
+  std::optional<std::pair<TableId, std::uint32_t>> table_layout_;
+  std::int64_t written_base_kw_ = 0;
+  bool has_changed_ = false;
+};
+
+}  // namespace ras

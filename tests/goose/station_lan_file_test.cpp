@@ -107,7 +107,8 @@ TEST_F(StationLanFileTest, RoundTripsTheStandardMappingsOnEachKindOfLink) {
   for (const StationLink& link : links) {
     for (StationLanConfig config :
          {make_substation_lan_config(3, list_substation_points(grid)[3], link),
-          make_detector_lan_config(grid, 0, link)}) {
+          make_detector_lan_config(grid, 0, link),
+          make_detector_lan_config(grid, 0, link, 2, true)}) {
       if (Subscription& first = config.subscriptions.at(0); first.relays.empty()) {
         first.points.at(0).scale = 1e-6;
       } else {
@@ -168,6 +169,7 @@ TEST_F(StationLanFileTest, APointWithoutARelayNumberIsTheElementsOnlyRelay) {
 TEST_F(StationLanFileTest, NamesEachMistakeInARelayMapping) {
   for (const Mistake& mistake : {
            Mistake{"index = 4", "index = 4, relay = 3", ":11: relay is 3"},
+           Mistake{"value = 0", "voltage = 0", "voltage needs value in the same point"},
            Mistake{" position = 1,", "", "relay 0 of contingency 4 no position or loss_signal"},
            Mistake{"time = 3", "inverted = [\"value\"]", ":11: inverted must name"},
            Mistake{"},\n", "}, { kind = \"contingency\", index = 4, position = 1 }",

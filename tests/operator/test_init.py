@@ -58,6 +58,15 @@ def read_grid(examples):
     return json.loads((examples / "deployment/nodes/controller-0/grid.json").read_text())
 
 
+def test_a_detector_with_has_voltage_maps_a_voltage(examples):
+    edit_file(examples / "inventory.toml", 'side = "A"', 'side = "A"\nhas_voltage = true')
+    run_init(examples)
+    for detector, has_voltage in (("detector-0", True), ("detector-1", False)):
+        mapping = (examples / "deployment/nodes" / detector / "station_lan.toml").read_text()
+        assert "time = 3" in mapping
+        assert ("voltage = 5" in mapping) == has_voltage
+
+
 def test_a_line_is_watched_at_each_end_that_has_detectors(examples):
     with (examples / "contingencies.csv").open("a") as contingencies:
         contingencies.write("South unit,generator,Bus 3,,,,\nCity-South,line,Bus 2,Bus 3,,,\n")

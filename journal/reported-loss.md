@@ -52,7 +52,8 @@ takes dated readings. Reporting a ramp's return in several steps let a table cov
 
 - The history matched copies of an event by their signed time, and so dropped an opening that came 83 ms after a partial step.
 - With one relay falsely tripped, a scan of a sudden loss's decay was a second vote for a run-down: 63 MW for 42. A signal must now be 100 ms old.
-- Deferring a line's vanished power, in place of dropping it, reported a radial line after its own infeed's trip. The table's radial lines now explain that.
+- Deferring a line's vanished power, in place of dropping it, reported a radial line after its own infeed's trip. The table's radial lines explained that,
+  but not two parallel lines behind an infeed. Telling a consequence from a second loss needs the topology, which a detector lacks, so the power is dropped again.
 - The end of one series lowered the starting power of the next run-down, if that had just begun: 84 MW for 111.
 
 On the same 100 `disturbed` seeds, 2 of 780 episodes are now insecure, both from the return of a whole supply after its shed (51.63 and 51.70 Hz). None is under 48.92 Hz.

@@ -89,21 +89,14 @@ TEST_F(VanishedPowerTest, ASlowScanAfterAPulsedLossSignalIsNoSecondLoss) {
   EXPECT_THAT(events, SizeIs(1));
 }
 
-TEST_F(VanishedPowerTest, ALinesPowerThatReturnsJustAfterAnotherEventIsNoLoss) {
+TEST_F(VanishedPowerTest, ALinesVoteDoesNotOutlastTheEventThatExplainsIt) {
   site.set_supply(0, false);
   publish_scans(500ms);
   site.get_numbering().add_event({1, 1}, TimePoint(now), TimePoint(now));
-  run_for(100ms);
-  publish_for({{value, 0}}, 750ms);
-  publish_for({{value, -40}}, 3s);
-  EXPECT_THAT(events, IsEmpty());
-}
-
-TEST_F(VanishedPowerTest, ARadialLineThatLosesItsSupplysPowerIsNoLoss) {
-  site.set_supply(0, false);
-  site.set_supplies_behind(0, {1});
-  site.get_numbering().add_event({1, 1}, TimePoint(now), TimePoint(now));
-  publish_for({{value, 0}}, 5s);
+  run_for(490ms);
+  for (int index = 0; index < 40; ++index) {
+    publish_for({{value, 0}}, 50ms);
+  }
   EXPECT_THAT(events, IsEmpty());
 }
 

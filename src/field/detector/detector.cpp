@@ -5,7 +5,6 @@
 #include "scheme/protocol/loss_history.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/entry.hpp"
-#include "scheme/table/radial_chain.hpp"
 
 namespace ras {
 namespace {
@@ -44,17 +43,6 @@ void send_loss_history(const EventLog& log, const LossCount& counted, bool has_t
     // Whole, since its signature covers every member.
     std::get<LossHistory>(messages.back().message).events.push_back(event);
   }
-}
-
-std::vector<ContingencyId> list_supplies_behind(const std::vector<ContingencyRule>& rules,
-                                                ContingencyId line) {
-  std::vector<ContingencyId> supplies;
-  for (ContingencyId id = 0; id < rules.size(); ++id) {
-    if (is_behind(rules, id, line)) {
-      supplies.push_back(id);
-    }
-  }
-  return supplies;
 }
 
 }  // namespace
@@ -236,9 +224,6 @@ void Detector::process_table(const TableImage& image, const SharedFragments& fra
     for (ContingencyId id = 0; id < rules.size(); ++id) {
       if (rules[id].power_kw > 0) {
         known_supplies_.insert(id);
-      }
-      if (losses_.find_status(id) != nullptr) {
-        losses_.set_supplies_behind(id, list_supplies_behind(rules, id));
       }
       losses_.set_table_power(
           id, rules[id].power_kw > 0 ? std::optional(rules[id].power_kw / 1000.0) : std::nullopt);

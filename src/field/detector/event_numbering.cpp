@@ -73,16 +73,11 @@ std::optional<Duration> EventNumbering::find_other_event_age(ContingencyId conti
   return latest != TimePoint{} && latest < now ? std::optional(now - latest) : std::nullopt;
 }
 
-std::optional<TimePoint> EventNumbering::find_other_event_near(ContingencyId contingency,
-                                                               TimePoint time) const {
-  std::optional<TimePoint> latest;
-  for (const History& history : histories_) {
-    if (&history != &histories_.at(contingency) &&
-        std::chrono::abs(time - history.get_last_time()) <= timing::loss_window) {
-      latest = std::max(latest, std::optional(history.get_last_time()));
-    }
-  }
-  return latest;
+bool EventNumbering::has_other_event_near(ContingencyId contingency, TimePoint time) const {
+  return std::ranges::any_of(histories_, [&](const History& history) {
+    return &history != &histories_.at(contingency) &&
+           std::chrono::abs(time - history.get_last_time()) <= timing::loss_window;
+  });
 }
 
 }  // namespace ras

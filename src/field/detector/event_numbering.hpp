@@ -30,8 +30,8 @@ class EventNumbering {
   std::optional<std::uint32_t> choose_sequence(ContingencyId contingency, TimePoint earliest_at,
                                                TimePoint detected_at,
                                                StepKind kind = StepKind::opening) const;
-  /// The latest event of another contingency that was detected within the loss window of the time.
-  std::optional<TimePoint> find_other_event_near(ContingencyId contingency, TimePoint time) const;
+  /// Whether an event of another contingency was detected within the loss window of the time.
+  bool has_other_event_near(ContingencyId contingency, TimePoint time) const;
   /// The time since the latest event of another contingency, if that is positive.
   std::optional<Duration> find_other_event_age(ContingencyId contingency, TimePoint now) const;
   bool has_opening_since(ContingencyId contingency, TimePoint time) const;

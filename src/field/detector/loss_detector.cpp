@@ -1,7 +1,6 @@
 #include "field/detector/loss_detector.hpp"
 
 #include <cmath>
-#include <utility>
 
 #include "scheme/protocol/timing.hpp"
 
@@ -14,8 +13,6 @@ constexpr Duration sample_interval = 900ms;
 /// Reports whose dates differ by over timing::loss_window would be two events.
 constexpr Duration old_loss_delay = 200ms;
 constexpr Duration disagreement_alarm_duration = 5s;
-/// Within the loss window, in which the local default counts a radial line and its supply once.
-constexpr Duration max_deferral = 900ms;
 constexpr Duration power_update_interval = 50ms;
 
 std::optional<ElementPower> to_element_power(const VotedLoss& loss) {
@@ -157,40 +154,16 @@ std::vector<PowerReading> LossDetector::take_power_readings() {
   return readings;
 }
 
-std::optional<VotedLoss> LossDetector::take_due_loss(Element& element, Instant now) {
-  auto loss = element.voter.find_loss(now.monotonic, find_other_loss_time(element, now));
-  auto& deferred = element.deferred_loss;
-  if (loss && loss->is_inferred && !element.is_supply && !deferred) {
-    if (std::ranges::any_of(element.supplies_behind, [&](ContingencyId supply) {
-          return numbering_.has_opening_since(supply, now.time - 2 * timing::loss_window);
-        })) {
-      return std::nullopt;
-    }
-    // The flow can pass through 0 while the other event's shed takes effect.
-    if (const auto other_at =
-            numbering_.find_other_event_near(element.status.contingency, now.time)) {
-      deferred = {*loss, now.monotonic + (*other_at + max_deferral - now.time)};
-    }
-  }
-  if (!deferred) {
-    return loss;
-  }
-  const RelayView view = element.voter.get_view(now.monotonic);
-  if (view.has_power.value_or(true)) {
-    deferred.reset();
-    return loss && !loss->is_inferred ? loss : std::nullopt;
-  }
-  if (now.monotonic < deferred->report_at && view.is_closed.value_or(true)) {
-    vote_deadline_ = std::min(vote_deadline_, deferred->report_at);
-    return std::nullopt;
-  }
-  return std::exchange(deferred, std::nullopt)->loss;
-}
-
 void LossDetector::evaluate_vote(Element& element, Instant now, const RelayMessage& message) {
-  const auto loss = take_due_loss(element, now);
+  const auto loss = element.voter.find_loss(now.monotonic, find_other_loss_time(element, now));
   if (!loss) {
     vote_deadline_ = std::min(vote_deadline_, element.voter.get_deadline(now.monotonic));
+    return;
+  }
+  // A flow that vanishes with another element is a consequence, for which that entry has shed.
+  if (loss->is_inferred && !element.is_supply &&
+      (numbering_.has_other_event_near(element.status.contingency, now.time) ||
+       numbering_.has_other_event_near(element.status.contingency, now.time - loss->drop_age))) {
     return;
   }
   // It is the same event, and the vote must not outlast the window.
@@ -221,7 +194,7 @@ void LossDetector::report_loss(Element& element, VotedLoss loss, Instant now,
     // The supply has returned too briefly for its own step, but two losses would be shed twice.
     if (element.steps && element.steps->get_level_mw() == 0 && loss.power_mw > 0 &&
         !element.steps->is_return_absorbed()) {
-      report_step(element, {0, *loss.power_mw}, {now.monotonic - 1ms, now.time - loss.age - 1ms});
+      report_step(element, {0, loss.power_mw}, {now.monotonic - 1ms, now.time - loss.age - 1ms});
     }
     element.steps.reset();
     if (element.is_supply && own_mw > 0 && loss.power_mw >= element.pickup_mw) {
@@ -285,12 +258,6 @@ void LossDetector::set_supply(ContingencyId contingency, bool is_supply) {
   if (const auto element = elements_.find(contingency); element != elements_.end()) {
     element->second.is_supply = is_supply;
     element->second.voter.set_supply(is_supply);
-  }
-}
-
-void LossDetector::set_supplies_behind(ContingencyId line, std::vector<ContingencyId> supplies) {
-  if (const auto element = elements_.find(line); element != elements_.end()) {
-    element->second.supplies_behind = std::move(supplies);
   }
 }
 

@@ -34,8 +34,6 @@ class LossDetector {
   /// An element is a line until this is called. A supply's power can fall before its loss is seen,
   /// and no other event's entry sheds for that fall.
   void set_supply(ContingencyId contingency, bool is_supply);
-  /// The supplies whose only path is the line, so that their loss also takes its power.
-  void set_supplies_behind(ContingencyId line, std::vector<ContingencyId> supplies);
   /// Until this is called, a run-down is one whole loss and a return is not reported, as nodes of
   /// format level 0 expect.
   void set_steps_enabled(bool is_enabled) { has_steps_ = is_enabled; }
@@ -71,12 +69,6 @@ class LossDetector {
     std::optional<std::int32_t> power_kw;
   };
 
-  /// A line's power that has vanished just after another event, and may yet return.
-  struct DeferredLoss {
-    VotedLoss loss;
-    Duration report_at{};
-  };
-
   struct Element {
     RelayVoter voter;
     PowerComparison comparison;
@@ -92,16 +84,12 @@ class LossDetector {
     Duration sample_due_at{};
     bool is_supply = false;
     std::optional<OldLoss> old_loss;
-    std::vector<ContingencyId> supplies_behind;
-    std::optional<DeferredLoss> deferred_loss;
     std::optional<SupplySteps> steps;
     /// From this detector's values to those of steps, which another source can have supplied.
     double step_scale = 1;
   };
 
   void evaluate_vote(Element& element, Instant now, const RelayMessage& message);
-  /// The loss that is to be reported now: a vote, or a deferred one whose power has stayed away.
-  std::optional<VotedLoss> take_due_loss(Element& element, Instant now);
   void report_loss(Element& element, VotedLoss loss, Instant now, const RelayMessage& message);
   void follow_supply(Element& element, Instant now);
   void report_step(Element& element, SupplyStep step, Instant now);

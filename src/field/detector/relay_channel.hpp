@@ -55,6 +55,9 @@ class RelayChannel {
   Duration get_unseen_opening_age(Duration now) const;
   /// How long the relay has shown the element both switched off and with no power; otherwise 0.
   Duration get_outage_age(Duration now) const;
+  Duration get_power_drop_age(Duration now) const {
+    return now - get_power_history(now).get_change_time();
+  }
   /// When the power loss delay ends, if it is running.
   std::optional<Duration> find_power_loss_time(Duration now) const;
   /// Whether the inputs that a vote needs are valid, or are still awaited after the start.

@@ -95,6 +95,7 @@ std::optional<VotedLoss> RelayVoter::find_loss(Duration now,
   Duration age = coincidence_window;
   Duration max_age = Duration::max();
   Duration outage_age{};
+  Duration drop_age = Duration::max();
   for (const Relay& relay : relays_) {
     const Vote vote = relay.channel.get_vote(now);
     max_age = std::min(max_age, now - relay.channel.get_power_report_time());
@@ -107,6 +108,7 @@ std::optional<VotedLoss> RelayVoter::find_loss(Duration now,
       has_current_vote |= vote != Vote::supporting;
       is_confirmed |= vote == Vote::confirmed && !relay.is_outvoted;
       age = std::min(age, relay.channel.get_unseen_opening_age(now));
+      drop_age = std::min(drop_age, relay.channel.get_power_drop_age(now));
       is_inferred &= !relay.channel.is_switched_off(now);
     }
   }
@@ -115,6 +117,7 @@ std::optional<VotedLoss> RelayVoter::find_loss(Duration now,
   }
   VotedLoss loss = measure_power(now, other_loss_at);
   loss.is_inferred = is_inferred;
+  loss.drop_age = drop_age;
   loss.age = age;
   loss.max_age = max_age;
   loss.outage_age = outage_age;

@@ -18,6 +18,8 @@ struct VotedLoss {
   std::optional<double> power_mw;
   /// No relay shows an open breaker or a loss signal: the power has merely vanished.
   bool is_inferred = false;
+  /// The time since the power of the last voting relay vanished.
+  Duration drop_age{};
   /// The least RelayChannel::get_unseen_opening_age of the votes.
   Duration age{};
   /// The time since any relay last reported power.

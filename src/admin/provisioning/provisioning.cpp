@@ -99,6 +99,11 @@ InitialCredentials provision_deployment(const GridModel& grid, const Settings& s
     const ComputedTable local_default = compute_provisioned_default(grid, settings);
     write_node_files(list_node_files(grid, plan), layout, local_default, output_directory);
     write_controller_files(grid, settings, local_default.details, plan, output_directory);
+    for (std::uint32_t index = 0; index < counts.controllers; ++index) {
+      FileWriter::write(get_node_directory(output_directory, {Role::controller, index}) /
+                            file_names::provisioning_id,
+                        fmt::format("{}\n", layout.deployment_id));
+    }
     write_first_feeders(grid, plan, output_directory);
     create_keys(output_directory, master_secret);
     return create_initial_user(plan, output_directory);

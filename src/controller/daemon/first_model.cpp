@@ -51,10 +51,14 @@ bool has_original_provisioning(const ControllerConfig& config) {
     return has_first_release_layout(config.node) ||
            std::filesystem::exists(config.grid_path.parent_path() / file_names::deployed_model);
   }
+  // Release 0.2 wrote no such file, and gave each controller the secret from which the ID derives.
+  std::uint32_t provisioning_id = 0;
+  std::ifstream(config.grid_path.parent_path() / file_names::provisioning_id) >> provisioning_id;
   return has_deployment_mark(config.node) &&
-         std::ranges::any_of(config.node.keys.epochs, [&](const KeyEpoch& epoch) {
-           return derive_deployment_id(epoch.secret) == id;
-         });
+         (provisioning_id == id ||
+          std::ranges::any_of(config.node.keys.epochs, [&](const KeyEpoch& epoch) {
+            return derive_deployment_id(epoch.secret) == id;
+          }));
 }
 
 }  // namespace

@@ -10,11 +10,14 @@ namespace ras {
 
 /// The latest state of one point.
 struct PointRecord {
-  /// The latest value that passed screening, and when it was measured.
+  /// The latest value that passed screening.
   float value = 0;
-  TimePoint value_at{};
-  /// The position in the latest valid sample, and when that was measured.
+  /// The position in the latest valid sample.
   bool is_closed = true;
+  /// Of the latest sample, whatever its quality; see base/doubtful_position.hpp.
+  bool is_doubtfully_closed = false;
+  /// When value and is_closed were measured.
+  TimePoint value_at{};
   TimePoint position_at{};
   /// The latest time at which the breaker can have been closed. One that is open when it is first
   /// heard can have opened just before.
@@ -28,8 +31,6 @@ struct PointRecord {
   TimePoint powered_at{};
   /// When the latest sample was received, whatever its quality; the epoch if none was.
   TimePoint received_at{};
-  /// Of that sample; see base/doubtful_position.hpp.
-  bool is_doubtfully_closed = false;
 
   // Screening state.
   TimePoint measured_at{};

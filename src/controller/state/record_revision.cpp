@@ -24,6 +24,12 @@ bool is_preferred_in_field(const EventRecord& report, const EventRecord& known,
          log.is_preferred(report);
 }
 
+bool has_replacement(const StoredEvent& event, const History& history) {
+  return std::ranges::any_of(history.loop_actions, [&](const auto& action) {
+    return action->order.replaced_event == event.record.id;
+  });
+}
+
 }  // namespace
 
 bool is_contradicted(const StoredEvent& event) {
@@ -32,8 +38,9 @@ bool is_contradicted(const StoredEvent& event) {
 
 bool may_replace_report(const StoredEvent& stored, const EventRecord& report,
                         const History& history) {
-  if (!is_contradicted(stored) && is_report_used(stored, stored.record) &&
-      !is_report_used(stored, report)) {
+  // A report on which a node has acted gives way only to one on which a substation has.
+  if (!is_contradicted(stored) && !is_report_used(stored, report) &&
+      (is_report_used(stored, stored.record) || has_replacement(stored, history))) {
     return false;
   }
   // A log of release 0.1 is replayed as that release applied it.

@@ -140,7 +140,12 @@ void ReplicatedState::apply(const CommitMakeup& command, StateChanges& changes) 
 }
 
 void ReplicatedState::apply(const CommitLoopAction& command, StateChanges& changes) {
-  if (!is_plan_current({.previous_order_at = command.previous_order_at})) {
+  const TripOrder& order = command.action.order;
+  const EventPointer replaced =
+      order.replaced_event ? history_.find_event(*order.replaced_event) : nullptr;
+  // Another report can have changed the entry since the plan.
+  if (!is_plan_current({.previous_order_at = command.previous_order_at}) ||
+      (replaced && replaced->entry.table.version != order.version)) {
     return;
   }
   auto& actions = history_.loop_actions;

@@ -162,8 +162,15 @@ void check_armed_feeders(const Audit& audit, const ExpectedShed& shed) {
     const Command* const last =
         run.find_last_operation(feeder, shed.loss->time + run.trip_deadline);
     const Interval snapshot = shed.table->snapshot;
+    // A host that rejoins starts with closed breakers, and records no close.
+    const bool has_opened_late =
+        std::ranges::any_of(run.commands[feeder], [&](const Command& command) {
+          return command.is_trip && command.has_operated && command.loss != nullptr &&
+                 Interval{shed.loss->time, shed.loss->time + 4 * run.trip_deadline}.contains(
+                     command.time);
+        });
     const Verdict verdict(
-        last == nullptr || !last->is_trip ||
+        last == nullptr || !last->is_trip || has_opened_late ||
             last->time >= std::min(snapshot.from, shed.get_first_open_loss().time),
         [&] {
           const Interval since{snapshot.from, shed.loss->time};

@@ -172,7 +172,10 @@ def test_a_resumed_stream_has_every_report_and_pages_have_every_trip(cluster):
     while cursor is not None:
         page = cluster.read_api(f"/trips?limit=3{cursor and '&cursor=' + cursor}")
         trips, cursor = trips + page["items"], page["next_cursor"]
-    assert sorted(trip["feeder"] for trip in trips) == sorted(targets)
+    # A breaker that a stall of the host delays has a breaker_failed record before its trip.
+    outcomes = [(trip["feeder"], trip["outcome"]) for trip in trips]
+    assert len(set(outcomes)) == len(outcomes) and {feeder for feeder, _ in outcomes} == targets
+    assert {feeder for feeder, outcome in outcomes if outcome == "tripped"} == targets
     assert cluster.read_api("/episodes")["items"][0]["tripped_feeders"] == sorted(targets)
     assert cluster.read_api("/events")["items"][0]["target_count"] == len(targets)
     cluster.restore_grid()

@@ -199,11 +199,18 @@ void check_single_operation(const Audit& audit, const std::vector<Command>& comm
   for (const Command& command : commands) {
     if (!command.is_trip && command.has_operated) {
       reclosed = operated;
-    } else if (command.loss != nullptr) {
-      const bool is_repeat = command.has_operated && !operated.insert(command.loss).second;
-      audit.findings.check("P4 single operation", !is_repeat && !reclosed.contains(command.loss),
+      continue;
+    }
+    // A loop's trip counts for the latest loss.
+    const bool follows_loss =
+        !audit.run.losses.empty() && audit.run.losses.front().time <= command.time;
+    if (const Loss* const loss = command.is_loop_order() && follows_loss
+                                     ? &audit.run.find_latest_loss(command.time)
+                                     : command.loss) {
+      const bool is_repeat = command.has_operated && !operated.insert(loss).second;
+      audit.findings.check("P4 single operation", !is_repeat && !reclosed.contains(loss),
                            "event {}: feeder {} was commanded again after it had opened",
-                           command.loss->name, command.feeder);
+                           loss->name, command.feeder);
     }
   }
 }

@@ -52,37 +52,53 @@ def test_a_fall_of_the_load_that_no_table_has_seen_is_made_up(tmp_path):
 
 
 @pytest.mark.parametrize("lead_s", [-1, 0, 0.3, 0.6, 0.9])
-def test_a_late_makeup_counts_underfrequency_trips(tmp_path, lead_s):
-    """The quorum returns lead_s before the first stage trips."""
+def test_a_late_makeup_counts_the_trips_on_frequency(tmp_path, lead_s):
+    """The quorum returns lead_s before the frequency loop trips."""
     steps = [
         make_step(0.5, "jam_breakers", percent=15),
         make_step(1, "pause", nodes=["controller:0", "controller:1", "controller:2"]),
         make_step(1.5, "trip", select="largest", count=3),
     ]
     unaided = simulate_steps(tmp_path / "unaided", 7, *steps)
-    stage_us = unaided.find_trips(cause="underfrequency")[0]["time_us"]
-    stage_s = 1.5 + (stage_us - unaided.find_records("detections")[0]["time_us"]) / 1e6
-    resumption = make_step(round(stage_s - lead_s, 2), "resume", nodes="down")
+    loop_us = unaided.find_trips(cause="frequency_loop")[0]["time_us"]
+    loop_s = 1.5 + (loop_us - unaided.find_records("detections")[0]["time_us"]) / 1e6
+    resumption = make_step(round(loop_s - lead_s, 2), "resume", nodes="down")
     records = simulate_steps(tmp_path / "resumed", 11, *steps, resumption)
     entry_mw = records.find_records("episodes")[0]["entry_mw"]
     assert sum_shed_mw(records) >= 0.95 * entry_mw
-    # A stage that picks up only after a make-up has acted is beyond the loop's control.
+    check_grid_ends_secure(records)
+    # What picks up only after a make-up has acted is beyond the leader's control.
     for makeup in records.find_trips(cause="makeup"):
-        due_us = makeup["time_us"] + STAGE_DELAY_US
-        shed_mw = sum(trip["load_mw"] for trip in records.find_trips() if trip["time_us"] <= due_us)
+        shed_mw = sum(
+            trip["load_mw"]
+            for trip in records.find_trips()
+            if trip["time_us"]
+            <= makeup["time_us"] + (0 if trip["cause"] == "frequency_loop" else STAGE_DELAY_US)
+        )
         assert shed_mw <= 1.05 * entry_mw
 
 
-def test_a_makeup_outlasts_slow_disks(tmp_path):
-    records = simulate_steps(
+def simulate_jam_with_slow_disks(tmp_path, sync_ms):
+    return simulate_steps(
         tmp_path,
         12,
         make_step(0.5, "jam_breakers", percent=15),
-        make_step(0.5, "slow_disk", nodes="controllers", sync_ms=1200),
+        make_step(0.5, "slow_disk", nodes="controllers", sync_ms=sync_ms),
         make_step(1, "trip", select="largest"),
     )
+
+
+def test_a_makeup_outlasts_slow_disks(tmp_path):
+    records = simulate_jam_with_slow_disks(tmp_path, sync_ms=400)
     assert records.find_trips(cause="makeup")
     check_entry_is_shed(records)
+
+
+def test_the_frequency_loop_acts_if_the_disks_are_too_slow_for_a_makeup(tmp_path):
+    records = simulate_jam_with_slow_disks(tmp_path, sync_ms=1200)
+    assert {trip["cause"] for trip in records.find_trips()} == {"table", "frequency_loop"}
+    assert sum_shed_mw(records) >= 0.95 * records.find_records("episodes")[0]["entry_mw"]
+    check_grid_ends_secure(records)
 
 
 @pytest.mark.parametrize("second_trip_s", [11, 15, 19])

@@ -433,14 +433,14 @@ TEST_F(Makeup, FeedersThatACrewClosesAreNotShedAgain) {
   jam_targets(8);
   split_controllers();
   shed_for(largest);
-  execute_orders_for(2s);
-  for (const FeederId feeder : entry) {
-    grid.set_feeder_closed(feeder, true);
-  }
-  execute_orders_for(500ms);
+  execute_orders_for(700ms);
+  close_feeders(entry);
+  execute_orders_for(300ms);
   cut_links.clear();
-  execute_orders_for(5s);
-  EXPECT_THAT(ordered_feeders, IsEmpty());
+  execute_orders_for(8s);
+  // Only the jammed ones are replaced.
+  expect_entry_shed();
+  EXPECT_THAT(ordered_feeders, Each(Not(AnyOfArray(entry))));
 }
 
 TEST_F(Makeup, TargetThatItsRecloserClosesDoesNotEndIt) {

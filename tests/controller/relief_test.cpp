@@ -1,5 +1,6 @@
 // The relief of measured overloads.
 
+#include "controller/tracking/loop_action_summary.hpp"
 #include "tests/controller/makeup_fixture.hpp"
 
 namespace ras {
@@ -83,6 +84,7 @@ TEST_F(Relief, LineThatNoDetectorReportsIsRelievedWithinItsEntry) {
   EXPECT_EQ(action.order.cause, TripCause::relief);
   EXPECT_THAT(action.overloads,
               AllOf(Not(IsEmpty()), Each(Field(&MeasuredOverload::loading_percent, Gt(100)))));
+  EXPECT_THAT(collect_action_trips(get_history(), action), SizeIs(ordered_feeders.size()));
   EXPECT_THAT(*get_view(0)->shed_feeders, ElementsAreArray(ordered_feeders));
 }
 

@@ -110,6 +110,38 @@ step = [
   }
 }
 
+// The targets' zone is cut off, and the controllers measure nothing, so no balance is known.
+TEST(Replacement, CutOffZoneThatNoBalanceShowsIsLeftToTheFrequencyLoop) {
+  SimulatedRun run = simulate_small_scenario(R"(
+duration_s = 12
+step = [
+  {at_s = 2.9, action = "partition", nodes = ["zone:0"], from = ["all"]},
+  {at_s = 2.9, action = "partition", nodes = "substations", from = "controllers"},
+  {at_s = 3, action = "trip", contingencies = [0]},
+])");
+  audit::PhysicalOutcome& outcome = run.findings.physical_outcome;
+  EXPECT_GT(outcome.shed_mw["frequency_loop"], 0);
+  EXPECT_EQ(outcome.shed_mw["makeup"], 0);
+  EXPECT_GT(outcome.min_frequency_hz, 48.8);
+}
+
+TEST(Replacement, SecondLossDuringARunDownLeavesTheGridSecure) {
+  for (const auto* const fault :
+       {R"("jam_breakers", percent = 15)",
+        R"("partition", nodes = "substations:30%", from = "controllers")"}) {
+    SimulatedRun run = simulate_small_scenario(fmt::format(R"(
+duration_s = 34
+step = [
+  {{at_s = 2, action = "run_down", contingencies = [0], duration_s = 25}},
+  {{at_s = 5, action = {}}},
+  {{at_s = 20, action = "trip", contingencies = [2]}},
+])",
+                                                           fault));
+    EXPECT_TRUE(run.findings.physical_outcome.is_secure()) << fault;
+    EXPECT_EQ(run.findings.physical_outcome.shed_mw["underfrequency"], 0) << fault;
+  }
+}
+
 /// The last loss coincides with a crew's close, which its table has not seen.
 TEST(Relief, LoadThatClosedAfterTheSnapshotDoesNotRaiseTheBound) {
   SimulatedRun run = simulate_small_scenario(R"(
@@ -152,6 +184,14 @@ TEST(Relief, LineWithoutDetectorsIsRelievedDespiteABreakerTest) {
     EXPECT_TRUE(run.findings.physical_outcome.is_secure());
     EXPECT_THAT(run.findings.violations, testing::IsEmpty());
   }
+}
+
+TEST(Relief, LineThatReturnsAfterItsBreakerTestGetsNone) {
+  SimulatedRun run = simulate_unreported_line(R"(
+  {at_s = 4.1, action = "test_breaker", contingencies = [7]},
+  {at_s = 4.3, action = "restore"})");
+  ASSERT_FALSE(run.records["detections"].empty());
+  EXPECT_EQ(run.findings.physical_outcome.sum_shed_mw(), 0);
 }
 
 // No order is recalled, so this is the bound of docs/guarantees.md.

@@ -99,6 +99,20 @@ TEST_F(Relief, JammedReliefIsFollowedByOtherFeeders) {
   EXPECT_LE(shed_mw, 1.05 * line_entry_mw);
 }
 
+TEST_F(Relief, OrderIsNotRepeatedOnceItsOverloadHasEnded) {
+  const ContingencyId line = list_armed_lines().front();
+  open_line_unreported();
+  run_until([&] { return !get_history().loop_actions.empty(); });
+  grid.restore_element(line);
+  // No copy of this time arrives.
+  run_for(400ms);
+  for (Node& node : nodes) {
+    node.record.messages.clear();
+  }
+  execute_orders_for(2s);
+  EXPECT_THAT(ordered_feeders, IsEmpty());
+}
+
 TEST_F(Relief, DisarmedLineGetsOnlyAProposal) {
   const ContingencyId line = list_armed_lines().front();
   change_settings([&](Settings& settings) { settings.modes[line] = ContingencyMode::disarmed; });

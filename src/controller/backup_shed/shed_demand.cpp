@@ -95,6 +95,23 @@ double compute_carried_surplus_mw(const History& history, std::span<const EventP
   return std::max(0.0, surplus_mw);
 }
 
+/// The entry's MW, without those of an element that has returned or has been disarmed since.
+/// Absent if that leaves no event.
+std::optional<double> compute_required_mw(const ControllerContext& context,
+                                          std::span<const EventPointer> episode, TimePoint now) {
+  const Settings& settings = context.get_history().settings.back()->settings;
+  std::optional<double> required_mw;
+  double earlier_mw = 0;
+  for (const EventPointer& event : episode) {
+    if (settings.modes[event->record.id.contingency] == ContingencyMode::armed &&
+        context.estimator.elements.estimate_loss(event->record, now) != ElementState::returned) {
+      required_mw = required_mw.value_or(0) + event->entry.load_mw - earlier_mw;
+    }
+    earlier_mw = event->entry.load_mw;
+  }
+  return required_mw;
+}
+
 ShedDemand describe_manual_shed(const ControllerContext& context,
                                 std::shared_ptr<const OperatorAction> action) {
   const FieldCommand& command = *action->field_command;
@@ -136,19 +153,32 @@ std::vector<const CommandedShed*> list_commanded_sheds(std::span<const ShedDeman
   return sheds;
 }
 
-std::optional<double> compute_required_mw(const ControllerContext& context,
-                                          std::span<const EventPointer> episode, TimePoint now) {
-  const Settings& settings = context.get_history().settings.back()->settings;
-  std::optional<double> required_mw;
-  double earlier_mw = 0;
-  for (const EventPointer& event : episode) {
-    if (settings.modes[event->record.id.contingency] == ContingencyMode::armed &&
-        context.estimator.elements.estimate_loss(event->record, now) != ElementState::returned) {
-      required_mw = required_mw.value_or(0) + event->entry.load_mw - earlier_mw;
-    }
-    earlier_mw = event->entry.load_mw;
+bool is_order_needed(const ControllerContext& context, const TripOrder& order, TimePoint now) {
+  const History& history = context.get_history();
+  if (order.cause == TripCause::manual) {
+    const auto shed = history.find_action(order.request_id);
+    return !shed || !shed->field_command || !shed->field_command->cancelled_at;
   }
-  return required_mw;
+  if (const auto event = order.get_replaced_event()) {
+    // The next plan counts what the frequency loop has shed since this one.
+    const std::vector<TripRecord>& trips = *history.other_trips;
+    return compute_required_mw(context, history.find_episode(*event), now) &&
+           std::none_of(
+               std::ranges::lower_bound(trips, order.issued_at, {}, &TripRecord::commanded_at),
+               trips.end(),
+               [](const TripRecord& trip) { return trip.cause == TripCause::frequency_loop; });
+  }
+  const auto is_overloaded = [&](const MeasuredOverload& overload) {
+    return std::ranges::any_of(
+        std::array{PointKind::branch_from, PointKind::branch_to}, [&](PointKind end) {
+          return std::abs(context.telemetry.find_point({end, overload.branch})->value) >
+                 context.model.branches[overload.branch].emergency_rating_mw;
+        });
+  };
+  auto newest_first = history.loop_actions | std::views::reverse;
+  const auto action = std::ranges::find(newest_first, order.issued_at,
+                                        [](const auto& item) { return item->order.issued_at; });
+  return action != newest_first.end() && std::ranges::any_of((*action)->overloads, is_overloaded);
 }
 
 bool uses_real_version(std::span<const EventPointer> episode) {

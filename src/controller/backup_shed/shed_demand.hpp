@@ -32,10 +32,9 @@ std::vector<const CommandedShed*> list_commanded_sheds(std::span<const ShedDeman
 ShedDemand make_manual_demand(const ControllerContext& context,
                               std::shared_ptr<const OperatorAction> action);
 
-/// The entry's MW, without those of an element that has returned or has been disarmed since.
-/// Absent if that leaves no event.
-std::optional<double> compute_required_mw(const ControllerContext& context,
-                                          std::span<const EventPointer> episode, TimePoint now);
+/// Whether the order's cause still stands, so that it is repeated to the substations that have not
+/// executed it.
+bool is_order_needed(const ControllerContext& context, const TripOrder& order, TimePoint now);
 
 /// Whether the substations shed from the episode's recorded version. Otherwise its entry says
 /// nothing of the shed, and the local default commits no amount, so nothing is replaced.

@@ -102,17 +102,8 @@ void OrderDispatcher::queue_trip_orders(TimePoint now) {
     }
     const OrderBatch batch = make_trip_batch(context_.model, order);
     endorser_.endorse(batch.statement, now);
-    if (!has_started(order.issued_at, trip_follower_delay, now)) {
-      continue;
-    }
-    if (const auto shed = order.cause != TripCause::manual
-                              ? nullptr
-                              : context_.get_history().find_action(order.request_id);
-        shed && shed->field_command && shed->field_command->cancelled_at) {
-      continue;
-    }
-    if (const auto event = order.get_replaced_event();
-        event && !compute_required_mw(context_, context_.get_history().find_episode(*event), now)) {
+    if (!has_started(order.issued_at, trip_follower_delay, now) ||
+        !is_order_needed(context_, order, now)) {
       continue;
     }
     std::vector<FeederId> feeders = order.feeders;

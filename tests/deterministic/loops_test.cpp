@@ -45,6 +45,8 @@ step = [
   EXPECT_LT(std::ranges::max(delays_s) - std::ranges::min(delays_s), 0.5);
   EXPECT_NEAR(outcome.sum_shed_mw() - outcome.shed_mw["frequency_loop"],
               run.records["episodes"].at(0).at("tripped_mw").get<double>(), 1);
+  EXPECT_LE(outcome.shed_mw["frequency_loop"],
+            run.records["detections"].back().at("power_mw").get<double>());
   expect_no_replacement(std::move(run));
 }
 

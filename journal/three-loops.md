@@ -28,3 +28,34 @@ It also ignored any overload after a verified entry, and any loss that no detect
 - **A new leader was too late** for a cut-off zone, because it began to compare scans only after its election. Followers now measure too.
 - **An old bug had passed its test by timing.** The allowance for an unseen reclose began only once its substation counted as silent, 600 ms after its last report. The faster verdict exposed that.
 - **One fresh failure revived the expired ones** of the same episode. Load that was not replaced within 3 s is now never replaced.
+- **A partition held an order for a second,** and it arrived after its overload had ended. An order is now repeated only while its cause stands.
+
+## Outcome
+
+OUTCOME
+
+**The episodes that became insecure.** Of 2,559 that release 0.2 kept secure in the first 174 scenarios, 13 were not, and 127 fewer were insecure in all. The runs diverge after their first difference, so a pair is
+not always the same case. Those that I traced, with the ones from the tuning seeds, have four causes:
+
+| cause | example | verdict |
+| --- | --- | --- |
+| Load had closed unseen by the table, and release 0.2 exceeded the entry for it | 102% with an entry of 12 MW, which 24 MW had cured; 103% with an empty entry | The bound's price. Both are alarmed, with a proposal. |
+| Withheld relief waits for the frequency, while further events use the surplus | 117% after 12 events | As before, but relief now waits 400 ms after each event. |
+| A fall of the load by 8% left a supply's entry short | 48.60 to 48.75 Hz, and the only short sheds | Fixed; see the first row above. |
+| The grid was in another state before the loss | A loss at 48.9 Hz, with its targets paused | No rule of these loops differs. |
+
+## Rules and lines
+
+Conditions are the occurrences of `if`, `&&`, `||` and `?`.
+
+| | release 0.2 | with the estimator | now |
+| --- | --- | --- | --- |
+| `backup_shed`: lines; conditions | 2,412; 378 | 1,374; 200 | 1,701; 242 |
+| Of those, the relief loop and its proposal | 0 | 0 | 343; 58 |
+| `estimation`: lines; conditions | 0 | 2,118; 308 | 2,095; 281 |
+
+**The shed logic has 29% fewer lines and a third fewer conditions than in release 0.2, but the controller as a whole has not shrunk.** About 750 lines of `estimation`, with 114 conditions, serve the loops first: the area balance,
+the flows and the state of a command. With them the totals equal those of release 0.2. I had expected the deletions to pay for the relief loop, and they did not: the directory grew from the middle column.
+
+Fourteen inferences are gone: four of a run-down (its detection, its remaining output, its uncovered targets and its headroom), three causes of a close, three ends by a restoration, the allowance for reclosed load, and three waits
+(after a reclose, after an overtaking event, and for settled flows). Six rules are new: the 3 s limit, the agreement of scans, the contradicted entry, the share of the load, the bound on relief, and the proposal.

@@ -32,9 +32,22 @@ It also ignored any overload after a verified entry, and any loss that no detect
 
 ## Outcome
 
-OUTCOME
+New scenarios of the `broad` and `focused` mixes, 87 of each from seed 7310000, with `dispatched_pickup = false` and nothing excused. The new build has all three loops and the detectors' steps.
+1,000 scenarios were planned, and the host had no time for the rest.
 
-**The episodes that became insecure.** Of 2,559 that release 0.2 kept secure in the first 174 scenarios, 13 were not, and 127 fewer were insecure in all. The runs diverge after their first difference, so a pair is
+| 2,845 episodes | release 0.2 | three loops |
+| --- | --- | --- |
+| Under the first stage | 173 | 61 (35%) |
+| Overloaded | 95 | 78 |
+| Over the upper limit | 0 | 0 |
+| MW shed in the episodes that release 0.2 kept secure | 369,164 | 367,196 |
+| MW of make-up; relief; frequency loop; stages | 8,446; 0; 0; 20,365 | 5,784; 1,499; 19,188; 6,913 |
+| Runs with a violation, each by its own audit | 3 | 4 |
+
+Two of the four were late orders, which are the last item above. One used two versions for an event, and in one the frequency loop's shed needed a reclose.
+The leader's two loops alone, on 100 tuning scenarios, took the overloaded episodes from 55 to 44, and left 100 under the first stage, as before.
+
+**The episodes that became insecure.** Of 2,559 that release 0.2 kept secure, 13 were not, and 127 fewer were insecure in all. The runs diverge after their first difference, so a pair is
 not always the same case. Those that I traced, with the ones from the tuning seeds, have four causes:
 
 | cause | example | verdict |

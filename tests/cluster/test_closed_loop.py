@@ -94,11 +94,13 @@ def test_a_makeup_outlasts_slow_disks(tmp_path):
     check_entry_is_shed(records)
 
 
-def test_the_frequency_loop_acts_if_the_disks_are_too_slow_for_a_makeup(tmp_path):
+def test_very_slow_disks_leave_a_bounded_shed_and_a_secure_grid(tmp_path):
     records = simulate_jam_with_slow_disks(tmp_path, sync_ms=1200)
-    assert {trip["cause"] for trip in records.find_trips()} == {"table", "frequency_loop"}
+    assert not records.find_trips(cause="underfrequency")
     entry_mw = records.find_records("episodes")[0]["entry_mw"]
     lost_mw = records.find_records("detections")[0]["power_mw"]
+    loop_mw = sum(trip["load_mw"] for trip in records.find_trips(cause="frequency_loop"))
+    assert sum_shed_mw(records) - loop_mw <= 1.05 * entry_mw
     assert 0.95 * entry_mw <= sum_shed_mw(records) <= lost_mw
     check_grid_ends_secure(records)
 

@@ -104,8 +104,8 @@ TEST_F(Relief, OrderIsNotRepeatedOnceItsOverloadHasEnded) {
   open_line_unreported();
   run_until([&] { return !get_history().loop_actions.empty(); });
   grid.restore_element(line);
-  // No copy of this time arrives.
-  run_for(400ms);
+  // No copy arrives until the telemetry has confirmed the new flows. The order lives 1.5 s.
+  run_for(900ms);
   for (Node& node : nodes) {
     node.record.messages.clear();
   }

@@ -33,6 +33,7 @@ FrequencyResponse compute_remaining_response(const RunRecords& run, TimePoint ti
     load_mw += run.is_open(feeder, time) ? 0 : run.grid.feeders[feeder].load_mw;
   }
   std::vector<double> output_mw;
+  output_mw.reserve(run.grid.generators.size());
   for (const Generator& unit : run.grid.generators) {
     output_mw.push_back(unit.output_mw);
   }

@@ -62,6 +62,7 @@ class SupplyStepsTest : public SiteFixture {
   /// In MW, with -1 for an opening.
   std::vector<std::pair<int, int>> list_steps() const {
     std::vector<std::pair<int, int>> steps;
+    steps.reserve(events.size());
     for (const Detection& event : events) {
       steps.emplace_back(event.power_kw.value() / 1000, event.remaining_kw.value_or(-1000) / 1000);
     }

@@ -202,7 +202,8 @@ TEST(Relief, LineThatReturnsAfterItsBreakerTestGetsNone) {
 TEST(Relief, OverloadThatEndsOver700MsBeforeTheTripsGetsNone) {
   SimulatedRun run = simulate_unreported_line("");
   const double trip_s = 4 + std::ranges::min(list_opening_delays_s(run, "relief"));
-  for (double end_s = 4.05; end_s < trip_s; end_s += 0.1) {
+  for (int end_ms = 4050; end_ms < 1000 * trip_s; end_ms += 100) {
+    const double end_s = end_ms / 1000.0;
     for (const auto* const action : {R"("close_by_hand")", R"("step_load", percent = -20)"}) {
       run = simulate_unreported_line(fmt::format("{{at_s = {}, action = {}}}", end_s, action));
       EXPECT_THAT(list_opening_delays_s(run, "relief"), testing::Each(testing::Lt(end_s - 4 + 0.7)))

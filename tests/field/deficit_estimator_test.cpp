@@ -83,7 +83,8 @@ TEST_F(DeficitEstimatorTest, LeavesASecureDeficitToTheGovernors) {
 TEST_F(DeficitEstimatorTest, IgnoresSwingsAndPhaseJumpsAfterACorrectShed) {
   for (const double period_s : {0.5, 0.8, 1.0, 2.0, 3.5, 5.0}) {
     for (const double amplitude_hz : {-0.2, 0.2}) {
-      for (double jump_s = 0; jump_s < 6; jump_s += 0.15) {
+      for (int jump_ms = 0; jump_ms < 6000; jump_ms += 150) {
+        const double jump_s = jump_ms / 1000.0;
         const auto get_drop_hz = [=](double time_s) {
           return get_correct_drop_hz(time_s) +
                  amplitude_hz * std::sin(2 * std::numbers::pi * time_s / period_s) +

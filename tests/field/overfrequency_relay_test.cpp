@@ -88,7 +88,8 @@ TEST_F(OverfrequencyRelayTest, IgnoresARiseThatEndsWithinTheLimit) {
 
 TEST_F(OverfrequencyRelayTest, IgnoresALocalSwingOnASafeSurplus) {
   shed_all_feeders();
-  for (double period_s = 0.5; period_s <= 5; period_s *= 1.1) {
+  for (int index = 0; index < 25; ++index) {
+    const double period_s = 0.5 * std::pow(1.1, index);
     for (const double amplitude_hz : {-0.2, 0.2}) {
       EXPECT_THAT(record_close_times([=](double time_s) {
                     return 50.7 - 0.7 * std::exp(-time_s / 2) +

@@ -175,8 +175,9 @@ TEST_F(SlowMeterTest, DeadbandOfAFastMeterBlocksNoStage) {
     start_meter(1s);
     const int scan_count = std::min(4, static_cast<int>(std::ceil(0.05 / (0.25 * fall_hz_per_s))));
     set_scan_interval(scan_count * 250ms);
-    for (double value_hz = 50; value_hz > 48.4; value_hz -= 0.25 * scan_count * fall_hz_per_s) {
-      publish_scan(value_hz);
+    const double step_hz = 0.25 * scan_count * fall_hz_per_s;
+    for (int index = 0; 50 - index * step_hz > 48.4; ++index) {
+      publish_scan(50 - index * step_hz);
     }
     publish_scan(48.4);
     EXPECT_THAT(trip_delays, testing::Contains(testing::Key(0))) << fall_hz_per_s;

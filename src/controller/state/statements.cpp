@@ -57,7 +57,7 @@ void add_selection(StoredEvent& event, SubstationId substation, const Selection&
       event.selections, [&](const SelectionGroup& other) { return is_group_of(other, selection); });
   if (group == event.selections.end()) {
     group = event.selections.insert(
-        group, {{selection.report, selection.version, selection.default_table}});
+        group, SelectionGroup{{selection.report, selection.version, selection.default_table}});
   }
   if (!has_member(*group, substation)) {
     group->substations.insert(std::ranges::upper_bound(group->substations, substation), substation);

@@ -28,8 +28,9 @@ These options were compared by argument, not by measurement:
 Relays with the wrong sign made an import look like an export, for which the default sheds nothing. Taking the magnitude of every negative report would
 shed for a real export, and add to its surplus. The detector sees the table's power beside its own, so it stores the disagreement, and its report says so.
 
-## What is forced
+## Not built
 
 With no controller, nothing replaces the relief of a substation that died after the last table. A replacement needs a node that knows of the overload and of
 the feeders that relieve it. The branch's own substation measures it but has no relieving feeders in general, and those that have them cannot tell a dead
 neighbour from one that they do not hear. Arming a second quota for every line would double each shed with nothing failed.
+A signed overload report from the branch's substation would close that gap, and was not tried.

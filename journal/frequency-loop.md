@@ -31,6 +31,17 @@ Episodes under 48.8 Hz, of those 789. Each row includes the ones above it.
 
 The rest are mostly falls of 2 Hz/s or more, which pass the first stage within two scans, and episodes that a restoration cuts short, whose nadir is only predicted.
 
+## Disturbed meters
+
+These runs had noise of up to 0.03 Hz, a swing of 0.2 Hz and two phase jumps of 30 degrees, on grids of 20 and 60 substations. They used the last row of the table
+above, and seeds that had been used for tuning. The allowances and two limits of the envelope were changed afterwards, and were not measured again. Nor was the rated grid.
+
+| case | result |
+| --- | --- |
+| Up to three losses whose entries opened in full, with filters of up to 500 ms | The loop shed in 1 of 500 runs, whose entries alone left the grid heading under the first stage. |
+| The largest import, unreported, with filters of up to 100 ms | 29 of 30 runs stayed above the first stage, and 4 passed 51 Hz. |
+| The same with filters of 200 or 500 ms, on a slightly earlier version | 5 of 24 stayed above it. The loop and the stages then both shed, and 15 passed 51 Hz. |
+
 ## What failed
 
 - **A tighter envelope.** A margin of 0.27 Hz, with the target at 49.5 Hz and a shorter free run after a loss, took the focused mix from 17 episodes to 10, but shed in 5 of 150 noisy runs

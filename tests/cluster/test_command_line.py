@@ -167,7 +167,12 @@ def test_missed_expectation_exits_with_1(tmp_path):
 
 
 def test_insecure_grid_with_no_detector_is_counted_with_its_excuse(tmp_path):
-    steps = [{"at_s": 0.4, "action": "kill", "nodes": "detectors"}, TRIP]
+    # The frequency loop opens no jammed breaker either.
+    steps = [
+        {"at_s": 0.4, "action": "kill", "nodes": "detectors"},
+        {"at_s": 0.4, "action": "jam_breakers", "percent": 100},
+        TRIP,
+    ]
     summary = run_small_scenario(tmp_path, {"duration_s": 4, "step": steps}).summary
     expected = {"every detector of the element was down or starting": 1}
     assert summary["rules"]["P8 secure grid"]["exceptions"] == expected

@@ -46,7 +46,8 @@ def check_no_table_trips(records):
 
 
 def check_underfrequency(records):
-    assert {trip["cause"] for trip in records.find_trips()} == {"underfrequency"}
+    assert records.find_trips(cause="frequency_loop")
+    assert {trip["cause"] for trip in records.find_trips()} <= {"frequency_loop", "underfrequency"}
 
 
 def check_nothing_trips(records):

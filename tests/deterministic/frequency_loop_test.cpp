@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/deterministic/small_scenario.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras::sim::deterministic {
 namespace {
@@ -62,6 +63,36 @@ TEST(FrequencyLoop, ShedsForAHeadroomThatATableHasGrantedAgain) {
   {at_s = 4.58, action = "trip", contingencies = [6]},
   {at_s = 4.7, action = "restart", nodes = "detectors"},
   {at_s = 6.5, action = "trip", contingencies = [1]})");
+}
+
+TEST(FrequencyLoop, LargeSwingAfterACorrectEntryShedsNothing) {
+  SimulatedRun run = simulate_small_scenario(R"(
+duration_s = 10
+step = [
+  {at_s = 3, action = "trip", contingencies = [0]},
+  {at_s = 3, action = "oscillate", amplitude_hz = 0.5, period_s = 2.5, duration_s = 8},
+])");
+  EXPECT_KNOWN_BUG(run.findings.physical_outcome.shed_mw["frequency_loop"] == 0);
+}
+
+TEST(FrequencyLoop, ShedsNoMoreThanAnUnreportedLoss) {
+  double max_ratio = 0;
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    SimulatedRun run = simulate_small_scenario(fmt::format(R"(
+duration_s = 10
+seed = {}
+step = [
+  {{at_s = 2.8, action = "kill", nodes = "detectors"}},
+  {{at_s = 3, action = "trip", contingencies = [1]}},
+])",
+                                                           seed));
+    EXPECT_TRUE(run.findings.physical_outcome.is_secure());
+    max_ratio =
+        std::max(max_ratio, run.findings.physical_outcome.sum_shed_mw() /
+                                run.records["detections"].at(0).at("power_mw").get<double>());
+  }
+  EXPECT_LT(max_ratio, 1.4);
+  EXPECT_KNOWN_BUG(max_ratio <= 1);
 }
 
 TEST(FrequencyLoop, ShedsForTargetsThatAreCutOffWhileNoControllerRuns) {

@@ -109,7 +109,7 @@ TEST(KnownSeed, NoMakeupFollowsAnEntryThatOpenedAndThatACrewClosed) {
   EXPECT_TRUE(is_shed_bounded(151000062, FaultMix::broad));
 }
 
-TEST(KnownSeed, NoMakeupFollowsADefaultsShedThatCrewsHaveClosed) {
+TEST(KnownSeed, DefaultKeepsItsBoundsAfterCrewsHaveClosedItsShed) {
   SimulatedRun run =
       simulate_scenario(parse_scenario(generate_scenario(151000460, FaultMix::focused)));
   EXPECT_GT(run.findings.rules["P6 default upper bound"].checked, 0);

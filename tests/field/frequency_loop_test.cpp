@@ -15,10 +15,10 @@ class FrequencyLoopTest : public SubstationTest {
   }
 
   /// Reports a recovery, and a fall of 1.2 Hz/s to 49.1 Hz. Opens the commanded breakers.
-  std::vector<std::string> report_fall() {
-    for (int index = 0; index < 30; ++index) {
+  std::vector<std::string> report_fall(int steady_count = 26) {
+    for (int index = 0; index < steady_count + 4; ++index) {
       advance_to(now + 250ms);
-      const double value_hz = 50 - 0.3 * std::max(0, index - 26) + 0.001 * (index % 2);
+      const double value_hz = 50 - 0.3 * std::max(0, index - steady_count) + 0.001 * (index % 2);
       deliver_sample({{PointKind::frequency, 0}, static_cast<float>(value_hz)});
     }
     std::vector<std::string> commands = take_commands();
@@ -38,6 +38,15 @@ class FrequencyLoopTest : public SubstationTest {
 TEST_F(FrequencyLoopTest, ShedsWithNoEventUnderItsOwnCause) {
   use_small_feeders();
   EXPECT_THAT(report_fall(), ElementsAre("0 frequency_loop 0 none"));
+}
+
+TEST_F(FrequencyLoopTest, ShedsForADisarmedLoss) {
+  use_small_feeders();
+  EventRecord event = make_event(2, default_version);
+  event.power_kw = 90'000;
+  deliver({Role::detector, 2 * layout.contingency_sites[2]}, EventNotice{event});
+  ASSERT_THAT(take_commands(), IsEmpty());
+  EXPECT_THAT(report_fall(2), ElementsAre("0 frequency_loop 0 none"));
 }
 
 TEST_F(FrequencyLoopTest, SparesAProtectedFeeder) {

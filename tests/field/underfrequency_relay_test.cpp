@@ -136,6 +136,13 @@ TEST_F(SlowMeterTest, OneImpossibleScanTripsNothing) {
   }
 }
 
+TEST_F(SlowMeterTest, WithAWaiverOneScanTripsOnlyTheStagesThatItCrosses) {
+  start_meter(500ms, true);
+  publish_scan(48.5);
+  publish_scan(50);
+  EXPECT_THAT(trip_delays, ElementsAre(testing::Key(0), testing::Key(1)));
+}
+
 TEST_F(SlowMeterTest, ScanIsMeasuredAndNeedsAWaiverIfItIsSlow) {
   for (const Duration interval : {20ms, 250ms, 400ms, 1000ms}) {
     start_meter(interval);

@@ -77,26 +77,26 @@ def test_undetected_losses_count_nowhere(cluster):
     wait_until(lambda: cluster.read_api("/zones")["protection_counts"]["unprotected"] == 0)
 
 
-def test_an_event_lists_the_stages_and_names_one_version(cluster):
+def test_an_event_lists_the_frequency_loop_and_names_one_version(cluster):
     cluster.run_step("partition", "nodes=detectors")
     event_id = json.loads(cluster.run_step("trip", "select=largest"))["event_ids"][0]
     cluster.run_step("step_load", "percent=10")
-    wait_until(lambda: cluster.list_operations(cause="underfrequency"))
+    wait_until(lambda: cluster.list_operations(cause="frequency_loop"))
     cluster.run_step("heal")
 
     def are_records_complete():
         expected = sorted(
-            trip["feeder"] for trip in cluster.list_operations(cause="underfrequency")
+            trip["feeder"] for trip in cluster.list_operations(cause="frequency_loop")
         )
         openings = cluster.send_request("GET", f"/events/{event_id}").json.get("openings", [])
-        reported = [item["feeders"] for item in openings if item["cause"] == "underfrequency"]
+        reported = [item["feeders"] for item in openings if item["cause"] == "frequency_loop"]
         return reported == [expected] and expected == sorted(
             int(row["feeder"])
             for row in read_sequence(cluster, event_id)
-            if row["cause"] == "underfrequency"
+            if row["cause"] == "frequency_loop"
         )
 
     wait_until(are_records_complete)
     version = cluster.read_api(f"/events/{event_id}")["version"]
     assert read_sequence(cluster, event_id)[0]["version"] == str(version)
-    assert "Opened by underfrequency" in cluster.check_rasctl("event", "show", event_id)
+    assert "Opened by frequency_loop" in cluster.check_rasctl("event", "show", event_id)

@@ -80,11 +80,12 @@ def test_an_interconnector_without_detectors_is_shown_as_unprotected(cluster):
 
     cluster.run_step("trip", f"contingencies=[{contingency}]")
     cluster.run_step("step_load", "percent=10")
-    wait_until(lambda: find_alarm(cluster, "underfrequency_shed"))
+    wait_until(lambda: find_alarm(cluster, "frequency_loop_shed"))
 
     def is_recorded():
-        sheds = cluster.read_api("/underfrequency-sheds")["items"]
-        trips = cluster.list_operations(cause="underfrequency")
+        items = cluster.read_api("/underfrequency-sheds")["items"]
+        sheds = [shed for shed in items if shed["cause"] == "frequency_loop"]
+        trips = cluster.list_operations(cause="frequency_loop")
         return sorted(id for shed in sheds for id in shed["feeders"]) == sorted(
             trip["feeder"] for trip in trips
         )

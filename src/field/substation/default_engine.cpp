@@ -333,6 +333,7 @@ StackInterval DefaultEngine::get_planned_share() const {
 std::int64_t DefaultEngine::compute_lost_supply_kw(const EventRecord& event) const {
   if (event.is_disarmed || is_surplus_step(event) ||
       event.id.contingency >= common_.contingencies.size() ||
+      common_.contingencies[event.id.contingency].state != ContingencyState::armed ||
       common_.contingencies[event.id.contingency].loss_permille == 0) {
     return 0;
   }

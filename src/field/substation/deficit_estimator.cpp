@@ -42,7 +42,8 @@ constexpr double mean_delay_share = 0.6;
 constexpr double target_drop_share = 0.7;
 /// Of the largest supply's peak power: the governors take up the rest.
 constexpr std::int64_t max_peak_permille = 900;
-/// A mean slope that is this many times the latest one is out of date.
+/// While the excess is large, a swing may flatten the latest slope by this factor. A small excess
+/// leaves time to wait for a steeper one.
 constexpr double max_slope_ratio = 3;
 
 /// What a shed adds for substations and breakers that do not respond. It is a surplus if all do.
@@ -51,11 +52,13 @@ struct Allowance {
   double share = 0;
   /// Of the largest secure deficit.
   double max_multiple = 0;
+  /// A deficit of up to this multiple leaves time for a second shed, and needs no allowance.
+  double free_multiple = 0;
 };
 /// The substations that shed last see a slope that the first have already reduced.
-constexpr Allowance unreported_allowance{0.2, 0.7};
+constexpr Allowance unreported_allowance{0.3, 0.5, 2};
 /// A fall that outlasts an entry, or the loop's own shed, is evidence of such failures.
-constexpr Allowance reported_allowance{0.6, 0.5};
+constexpr Allowance reported_allowance{0.6, 0.4};
 constexpr Allowance repeated_allowance{1.5, 1.5};
 
 }  // namespace
@@ -205,7 +208,7 @@ double DeficitEstimator::estimate_fall_hz_per_s() const {
   const double median = std::midpoint(slopes[(slopes.size() - 1) / 2], slopes[slopes.size() / 2]);
   const double latest = compute_slope(0, 1);
   if (!shed_drop_hz_ || samples.size() < 3) {
-    return std::min(median, max_slope_ratio * latest);
+    return std::min(median, (exceeded_at_ ? max_slope_ratio : 1) * latest);
   }
   // A fall that is slowing will slow further, as the filter catches up with the last shed.
   const double slowing_hz_per_s2 =
@@ -287,9 +290,10 @@ std::int32_t DeficitEstimator::estimate_deficit_kw(const PointSample& frequency,
   const Allowance allowance = shed_drop_hz_                                ? repeated_allowance
                               : time < reported_at_ + max_hidden_fall_time ? reported_allowance
                                                                            : unreported_allowance;
+  const double secure_kw = settings_.secure_deficit_kw;
   const double shed_kw =
-      deficit_kw +
-      std::min(allowance.share * deficit_kw, allowance.max_multiple * settings_.secure_deficit_kw);
+      deficit_kw + std::clamp(allowance.share * (deficit_kw - allowance.free_multiple * secure_kw),
+                              0.0, allowance.max_multiple * secure_kw);
   shed_drop_hz_ = drop_hz;
   window_start_ = time + timing::shed_delay;
   return convert_to_default_kw(

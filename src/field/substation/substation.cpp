@@ -82,6 +82,8 @@ void SubstationNode::process_table(const TableImage& image, const SharedFragment
     local_default_.rebase(image.id, image.header);
     journal_.set_newest_table(image.id, image.header);
   }
+  // The detectors store the layout at once, and a restart must find the same one here.
+  journal_default_state(now);
   evaluate_events(now);
   orders_.retry_close_order(now);
 }
@@ -321,12 +323,16 @@ void SubstationNode::process_timer(TimePoint now) {
   write_files(now);
 }
 
-void SubstationNode::write_files(TimePoint now) {
+void SubstationNode::journal_default_state(TimePoint now) {
   // A loss after the table's snapshot has opened feeders that the table's gaps do not show.
   const bool has_table = tables_.find_newest() != nullptr && !is_degraded(now) &&
                          local_default_.get_loss_count().count == 0;
   journal_.set_default_loss(local_default_.get_loss_kw(), local_default_.get_history(), has_table,
                             now);
+}
+
+void SubstationNode::write_files(TimePoint now) {
+  journal_default_state(now);
   if (auto content = journal_.start_write(breakers_, now)) {
     actions_.writes.push_back({StoredFile::journal, std::move(*content)});
   }

@@ -68,6 +68,7 @@ class SubstationNode final : public FieldNode {
   /// Journals each stage's pickup during its delay, so that a crash cannot hide its trip.
   void journal_pickups(TimePoint now);
   void queue_statements(TimePoint now);
+  void journal_default_state(TimePoint now);
   void write_files(TimePoint now);
 
   BreakerBank breakers_;

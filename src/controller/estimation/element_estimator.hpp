@@ -10,8 +10,8 @@ namespace ras {
 class ElementEstimator {
  public:
   ElementEstimator(const EstimatorParameters& parameters, const TelemetryStore& telemetry,
-                   const History& history, const NodeLiveness& nodes)
-      : parameters_(parameters), telemetry_(telemetry), history_(history), nodes_(nodes) {}
+                   const History& history)
+      : parameters_(parameters), telemetry_(telemetry), history_(history) {}
 
   /// What has become of the element since the event, which need not be stored. Never in_service.
   ElementState estimate_loss(const EventRecord& event, TimePoint now) const;
@@ -37,7 +37,6 @@ class ElementEstimator {
   const EstimatorParameters& parameters_;
   const TelemetryStore& telemetry_;
   const History& history_;
-  const NodeLiveness& nodes_;
 };
 
 }  // namespace ras

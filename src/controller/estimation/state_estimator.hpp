@@ -18,7 +18,7 @@ struct StateEstimator {
   StateEstimator(const TelemetryStore& telemetry, const ReplicatedState& state)
       : nodes(parameters, telemetry),
         breakers(parameters, telemetry),
-        elements(parameters, telemetry, state.get_history(), nodes),
+        elements(parameters, telemetry, state.get_history()),
         openings(parameters, telemetry, state, nodes, breakers),
         telemetry_(telemetry),
         state_(state) {}

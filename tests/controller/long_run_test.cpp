@@ -17,9 +17,12 @@ TEST(LongRun, DiskUseAndTheLogToReplayStopGrowing) {
     const std::uintmax_t first_hour_bytes = run.max_disk_bytes;
     run.run_for(2h);
     EXPECT_LT(run.max_disk_bytes, first_hour_bytes + threshold_bytes);
-    const std::uintmax_t early_bytes = run.max_disk_bytes;
+    const std::uintmax_t early_bytes = run.max_disk_bytes - run.max_log_file_bytes;
     run.run_for(9h);
-    EXPECT_LT(run.max_disk_bytes, early_bytes + early_bytes / 10);
+    EXPECT_LT(run.max_disk_bytes - run.max_log_file_bytes, early_bytes + early_bytes / 10);
+    // SQLite checkpoints after 1,000 pages. The log peaks when the last write before is a snapshot.
+    constexpr std::uintmax_t checkpoint_bytes = std::uintmax_t{1000} * (4096 + 24);
+    EXPECT_LT(run.max_log_file_bytes, checkpoint_bytes + threshold_bytes * 11 / 10);
     EXPECT_LE(run.get_state().get_history().events.size(), 23);
   }
   const raft::StoredState stored = RaftStore(directory.get_path()).load_state();

@@ -32,6 +32,8 @@ class LongRun {
     for (; duration > 0min; --duration) {
       commit_episode(commit_tables());
       max_disk_bytes = std::max(max_disk_bytes, measure_disk_bytes());
+      max_log_file_bytes =
+          std::max(max_log_file_bytes, std::filesystem::file_size(directory_ / "raft.sqlite-wal"));
     }
   }
 
@@ -40,6 +42,8 @@ class LongRun {
 
   // The highest values so far; the caller may reset them.
   std::uintmax_t max_disk_bytes = 0;
+  /// Of SQLite's write-ahead log, which max_disk_bytes includes.
+  std::uintmax_t max_log_file_bytes = 0;
   std::size_t max_snapshot_bytes = 0;
 
  private:

@@ -35,6 +35,8 @@ I had expected a summary to be needed, and it was the worst of these. On the pub
 A zone needs no other zone, because a table that covers a new event keeps the order of the balance list. Its one failure is relief that the new table has moved to another zone, which then opens twice. The storm budget's terms already bound each
 entry's load in all zones, so the difference of two such bounds limits the top-up at no cost in bytes. The only new data is each feeder's load, which a zone's thresholds do not give at the end of a run.
 
+The bounds do not show where in a feeder a level ends, which kept a run-down's top-up closed. So the limit also allows one feeder if the carried events reach into the balance list. The counts above are from before that change.
+
 The rule has one known gap. If the new event's target is open already, and the carried entry has left that zone altogether, nothing replaces it.
 
 ## A substation that lacks a table

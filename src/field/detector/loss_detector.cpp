@@ -194,7 +194,8 @@ void LossDetector::report_loss(Element& element, VotedLoss loss, Instant now,
     // The supply has returned too briefly for its own step, but two losses would be shed twice.
     if (element.steps && element.steps->get_level_mw() == 0 && loss.power_mw > 0 &&
         !element.steps->is_return_absorbed()) {
-      report_step(element, {0, loss.power_mw}, {now.monotonic - 1ms, now.time - loss.age - 1ms});
+      report_step(element, {0, std::min(loss.power_mw, element.steps->get_start_mw())},
+                  {now.monotonic - 1ms, now.time - loss.age - 1ms});
     }
     element.steps.reset();
     if (element.is_supply && own_mw > 0 && loss.power_mw >= element.pickup_mw) {

@@ -64,6 +64,7 @@ class SupplySteps {
   bool is_return_absorbed() const { return surplus_watch_ && surplus_watch_->is_absorbed(); }
 
   Duration get_step_time() const { return stepped_at_.value_or(Duration{}); }
+  double get_start_mw() const { return start_mw_; }
   double get_level_mw() const { return level_mw_; }
   /// Whether the latest step was a partial loss.
   bool is_falling() const { return is_falling_ && level_mw_ > 0; }

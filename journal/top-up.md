@@ -37,7 +37,8 @@ entry's load in all zones, so the difference of two such bounds limits the top-u
 
 The bounds do not show where in a feeder a level ends, which kept a run-down's top-up closed. So the limit also allows one feeder if the carried events reach into the balance list. The counts above are from before that change.
 
-The rule has one known gap. If the new event's target is open already, and the carried entry has left that zone altogether, nothing replaces it.
+The rule has one known gap. If the new event's target is open already, and the carried entry has left that zone altogether, that zone cannot replace it. I took this for rare, but
+`triple_within_200_ms` on real processes hit it on every run: 923 MW for an entry of 1,027, and the stages tripped. So the detector still sends that remainder in its bitmap, within the signed entry.
 
 ## A substation that lacks a table
 

@@ -37,9 +37,10 @@ ArmingTable make_relief_table(const std::vector<FeederId>& relief_feeders) {
 }
 
 /// The line sheds on the first table. Returns what the supply then opens on the second, and expects
-/// the zones to compute the same by themselves.
+/// a detector to compute the same and the remainder.
 std::vector<FeederId> list_supply_targets(const std::vector<FeederId>& first_relief,
-                                          const std::vector<FeederId>& second_relief) {
+                                          const std::vector<FeederId>& second_relief,
+                                          const std::vector<FeederId>& remainder = {}) {
   const TableId first{TimePoint(10s), 5};
   const TableId second{TimePoint(12s), 6};
   EventLog log([](TimePoint) { return TableId{}; });
@@ -59,7 +60,9 @@ std::vector<FeederId> list_supply_targets(const std::vector<FeederId>& first_rel
   };
   std::vector<FeederId> feeders = list_feeders(0);
   std::ranges::copy(list_feeders(1), std::back_inserter(feeders));
-  EXPECT_EQ(feeders, list_feeders(std::nullopt));
+  std::vector<FeederId> all_feeders;
+  std::ranges::merge(feeders, remainder, std::back_inserter(all_feeders));
+  EXPECT_EQ(all_feeders, list_feeders(std::nullopt));
   return feeders;
 }
 
@@ -76,8 +79,9 @@ TEST(TopUp, ReplacesATargetThatIsOpenAlreadyWithinItsZone) {
   EXPECT_THAT(list_supply_targets({0}, {3}), ElementsAre(3));
 }
 
-TEST(TopUp, ReplacesAnOpenTargetIfTheCarriedEntryHasLeftItsZone) {
-  EXPECT_KNOWN_BUG(list_supply_targets({0}, {5}).size() == 1);
+TEST(TopUp, SubstationsReplaceAnOpenTargetIfTheCarriedEntryHasLeftItsZone) {
+  const std::vector<FeederId> feeders = list_supply_targets({0}, {5}, {5});
+  EXPECT_KNOWN_BUG(feeders.size() == 1);
 }
 
 }  // namespace

@@ -194,7 +194,7 @@ void LossDetector::report_loss(Element& element, VotedLoss loss, Instant now,
     // The supply has returned too briefly for its own step, but two losses would be shed twice.
     if (element.steps && element.steps->get_level_mw() == 0 && loss.power_mw > 0 &&
         !element.steps->is_return_absorbed()) {
-      report_step(element, {0, std::min(loss.power_mw, element.steps->get_start_mw())},
+      report_step(element, {0, std::min(*loss.power_mw, element.steps->get_start_mw())},
                   {now.monotonic - 1ms, now.time - loss.age - 1ms});
     }
     element.steps.reset();

@@ -273,9 +273,11 @@ void TripEngine::append_top_up(const LiveEvent& live, const EventPrefix& prefix,
     std::ranges::set_intersection(
         list_targets(context_.events, prefix, *table.content, find_table).feeders, entry_,
         std::back_inserter(selection_));
-  } else if (live.bitmap.has_top_up) {
+  }
+  if (live.bitmap.has_top_up) {
     std::ranges::copy_if(entry_, std::back_inserter(selection_), [&](FeederId feeder) {
-      return std::ranges::count(live.bitmap_feeders, std::pair(table.id.version, feeder)) > 0;
+      return std::ranges::count(live.bitmap_feeders, std::pair(table.id.version, feeder)) > 0 &&
+             std::ranges::count(selection_, feeder) == 0;
     });
   }
 }

@@ -139,10 +139,33 @@ class OpenedFeeders {
         missing -= item.load;
       }
     }
+    if (table_.common.uses_running_maximum && table_.zones.size() == table_.common.zone_count) {
+      add_remainder(entry, carried_entry, candidates, opened);
+    }
     return opened;
   }
 
  private:
+  /// What the zones cannot replace within themselves comes from any zone.
+  static void add_remainder(const FeederLoads& entry, const FeederLoads& carried_entry,
+                            const BalanceList& candidates, FeederLoads& opened) {
+    std::int64_t missing = 0;
+    for (const auto& [feeder, item] : entry) {
+      missing += item.load;
+    }
+    for (const auto& [feeder, item] : opened) {
+      missing -= item.load;
+    }
+    for (const auto& [feeder, item] : candidates) {
+      if (carried_entry.contains(feeder) && !opened.contains(feeder)) {
+        if (2 * missing >= item.load) {
+          opened.emplace(feeder, item);
+        }
+        missing -= item.load;
+      }
+    }
+  }
+
   ZoneId get_balance_zone(const FeederLoad& item) const {
     return table_.common.uses_running_maximum ? item.zone : 0;
   }

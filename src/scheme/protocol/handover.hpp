@@ -13,6 +13,9 @@
 // carried events' load in all zones, which the common sections bound. journal/top-up.md has the
 // alternatives.
 //
+// A zone that the carried entry has left cannot replace a target that is open already. The detector
+// takes that remainder from the other zones, and substations read it from its bitmap.
+//
 // A table of format level 0 has one balance for all zones, which only a detector can compute.
 
 #include "scheme/protocol/episode_entry.hpp"

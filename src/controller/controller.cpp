@@ -91,7 +91,7 @@ void Controller::handle_computation_result(ComputationResult result, Duration mo
   computation_failures_.record_result(result, monotonic);
   switch (result.kind) {
     case ComputationKind::makeup:
-      return makeup_planner_.handle_result(std::move(result), get_time(monotonic));
+      return makeup_planner_.handle_result(result, get_time(monotonic));
     case ComputationKind::entry_review:
       alarm_updates_.reset();
       return episode_alarms_.handle_review(std::move(result.alarms));

@@ -1,3 +1,5 @@
+#include <gtest/gtest.h>
+
 #include "tests/deterministic/small_scenario.hpp"
 
 namespace ras::sim::deterministic {

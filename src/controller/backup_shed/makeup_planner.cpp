@@ -185,7 +185,7 @@ bool MakeupPlanner::start_plan(std::function<LoopPlan(const GridModel&, const Pl
   return true;
 }
 
-void MakeupPlanner::handle_result(ComputationResult result, TimePoint now) {
+void MakeupPlanner::handle_result(const ComputationResult& result, TimePoint now) {
   is_computing_ = false;
   if (!result.loop_plan) {
     return;

@@ -18,7 +18,7 @@ class MakeupPlanner {
 
   void adopt_model();
   void advance(TimePoint now);
-  void handle_result(ComputationResult result, TimePoint now);
+  void handle_result(const ComputationResult& result, TimePoint now);
   /// Whether an order that the state does not show yet can still take effect.
   bool has_pending_order(TimePoint now) const;
   /// Null unless an overload remains that the relief loop may not relieve. Followers plan it too.

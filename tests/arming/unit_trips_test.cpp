@@ -73,6 +73,32 @@ TEST_F(UnitTripsTest, EveryVerifiedSetPassesAFullPowerFlow) {
   EXPECT_GT(expect_verified_sets_secure(compute_with_units()), 1000);
 }
 
+TEST_F(UnitTripsTest, UnitBehindAMonitoredRadialLineIsArmedAndCountsOnce) {
+  // Each transformer has two units, and the first also has the monitored one.
+  std::vector<ContingencyId> transformers;
+  for (const std::size_t first : {0, 2}) {
+    const auto bus = static_cast<BusIndex>(model.buses.size());
+    model.buses.push_back({.substation = plant.substation});
+    transformers.push_back(model.contingencies.size());
+    model.contingencies.push_back({.name = "Transformer " + std::to_string(first),
+                                   .kind = ContingencyKind::line,
+                                   .element = static_cast<std::uint32_t>(model.branches.size())});
+    Generator& generator = model.generators[get_generator_index(plant.units[first])];
+    model.branches.push_back({.from_bus = bus, .to_bus = generator.bus, .reactance_pu = 0.05});
+    generator.bus = model.generators[get_generator_index(plant.units[first + 1])].bus = bus;
+  }
+  model.trippable_units[0].cost = 0.01;
+  reset_state();
+  settings.balance_margin_percent = 100;
+  const ComputedTable computed = compute_with_units();
+  ASSERT_THAT(list_units(computed, {line}), ElementsAre(plant.units[0]));
+  EXPECT_EQ(list_entry(computed, {line, plant.own_loss}), list_entry(computed, {line}));
+  // The second unit is still running, so the transformer's report is a further loss.
+  EXPECT_GT(list_entry(computed, {line, transformers[0]}).size(),
+            list_entry(computed, {line}).size());
+  EXPECT_GT(expect_verified_sets_secure(computed), 1000);
+}
+
 TEST_F(UnitTripsTest, PairThatOneUnitDoesNotSecureIsAlarmed) {
   const ComputedTable computed = compute_with_units();
   const Contingencies pair = {plant.lines[0], plant.lines[1]};

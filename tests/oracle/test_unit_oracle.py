@@ -1,7 +1,6 @@
 """A quick case of verify_units.py."""
 
 import pytest
-from known_bugs import check_known_bug, known_bug
 from product_tools import compute_table, make_grid
 from test_arming_oracle import get_case_path
 from verify_units import UnitStudy
@@ -37,7 +36,6 @@ def test_unit_mw_is_the_output_of_the_entrys_units_and_respects_the_cap():
     assert max(entry["unit_mw"] for entry in capped.details["contingencies"]) <= 100
 
 
-@known_bug("no table arms a unit that is behind a monitored radial line")
 def test_unit_stays_armed_when_its_step_up_transformer_is_monitored():
     path = get_case_path("case_ACTIVSg200")
     document = make_grid(
@@ -60,5 +58,8 @@ def test_unit_stays_armed_when_its_step_up_transformer_is_monitored():
             "detector_site": document["contingencies"][0]["detector_site"],
         }
     )
-    unit_entries = compute_table(document, sets=singles).document["unit_entries"]
-    check_known_bug(any(unit in units for units in unit_entries), f"no entry trips unit {unit}")
+    table = compute_table(document, sets=singles + [[*single, 40] for single in singles]).document
+    lines = [line for line in range(40) if unit in table["unit_entries"][line]]
+    assert lines
+    # The transformer reports the trip of its unit.
+    assert all(table["entries"][40 + line] == table["entries"][line] for line in lines)

@@ -103,7 +103,7 @@ inline ArmingTable draw_storm_table() {
   return table;
 }
 
-/// Few units, so that lines share them, and most of them monitored.
+/// Few units, so that lines share them, and most of them monitored or behind radial lines.
 inline ArmingTable draw_unit_table(bool has_storm_budget) {
   ArmingTable table = draw_table();
   CommonSection& common = table.common;
@@ -125,6 +125,10 @@ inline ArmingTable draw_unit_table(bool has_storm_budget) {
     rule.loss = id < unit_count ? rule.loss : 0;
     rule.supply = rule.loss;
     rule.relief = draw_number(0, 40);
+    rule.source_count = draw_number(1, 3);
+    if (id + 1 < unit_count && draw_number(0, 3) == 0) {
+      rule.radial_line = draw_number(id + 1, unit_count);
+    }
     for (std::uint32_t index = 0; id >= unit_count && index < unit_count; ++index) {
       if (draw_number(0, 2) == 0) {
         rule.units.push_back(index);

@@ -98,6 +98,44 @@ TEST(UnitRule, SecondReportCountsInFullEvenIfTheBudgetWithholdsIt) {
   EXPECT_EQ(compute_level(table, {line_a, line_c, own_loss}), 0);
 }
 
+constexpr ContingencyId plant_line = 5;
+
+/// Both units are behind plant_line, whose own entry sheds 900 from the balance list.
+ArmingTable make_radial_plant_table() {
+  ArmingTable table = make_shared_unit_table();
+  table.common.contingencies.push_back({.loss = 1900, .supply = 1900, .source_count = 2});
+  table.common.contingencies[own_loss].radial_line = plant_line;
+  table.common.units[1].contingency = plant_line;
+  return table;
+}
+
+TEST(UnitRule, RadialLineAddsNothingOnceEveryUnitBehindItIsTripped) {
+  const ArmingTable table = make_radial_plant_table();
+  const Events tripped = {line_a, line_c, supply};
+  for (const Events& events : {Events{line_a, line_c, plant_line, supply},
+                               Events{line_a, line_c, own_loss, plant_line, supply}}) {
+    EXPECT_EQ(get_entry(table, events), get_entry(table, tripped));
+    EXPECT_TRUE(is_commanded_loss(table.common, events, events.size(), plant_line));
+  }
+}
+
+TEST(UnitRule, RadialLineWithAUnitStillRunningCountsTheTrippedUnitOnce) {
+  const ArmingTable table = make_radial_plant_table();
+  const Events events = {line_a, line_b, plant_line};
+  EXPECT_FALSE(is_commanded_loss(table.common, events, events.size(), plant_line));
+  EXPECT_EQ(compute_level(table, {line_c, plant_line}), 900);
+  EXPECT_EQ(compute_level(table, {line_a, plant_line}), 900);
+}
+
+TEST(UnitRule, UnitsBehindALostRadialLineAddNoLossInAnyOrder) {
+  const CommonSection common = make_radial_plant_table().common;
+  Events events = {line_a, own_loss, line_c, plant_line};
+  do {
+    const auto visit_events = [&](const auto& visit) { std::ranges::for_each(events, visit); };
+    EXPECT_EQ(UnitSelection(common, visit_events).compute_added_loss(), 0);
+  } while (std::ranges::next_permutation(events).found);
+}
+
 TEST(UnitRule, CapWithholdsUnitsAndFeedersFromTheFirstEventThatExceedsIt) {
   ArmingTable table = make_shared_unit_table();
   table.common.max_generation_trip_kw = 1'899'999;
@@ -153,8 +191,8 @@ TEST(UnitRule, NoEpisodeExceedsTheCap) {
   EXPECT_TRUE(rc::check([] {
     const CommonSection common = draw_unit_table(true).common;
     std::uint64_t output_kw = 0;
-    for (const UnitId unit : get_unit_entry(common, draw_contingencies())) {
-      output_kw += std::ranges::find(common.units, unit, &ArmedUnit::unit)->output_kw;
+    for (const UnitId id : get_unit_entry(common, draw_contingencies())) {
+      output_kw += std::ranges::find(common.units, id, &ArmedUnit::unit)->output_kw;
     }
     RC_ASSERT(output_kw <= common.max_generation_trip_kw);
   }));
@@ -178,6 +216,7 @@ TEST(UnitCodec, RejectsUnitsThatTheRuleCannotEvaluate) {
   EXPECT_FALSE(is_accepted([](auto& common) { common.contingencies[line_a].units = {0, 0}; }));
   EXPECT_FALSE(is_accepted([](auto& common) { common.contingencies[supply].units = {0}; }));
   EXPECT_FALSE(is_accepted([](auto& common) { common.units[0].contingency = 5; }));
+  EXPECT_FALSE(is_accepted([](auto& common) { common.contingencies[supply].source_count = 0; }));
   EXPECT_FALSE(is_accepted([](auto& common) { common.units[0].loss = 1499; }));
   EXPECT_FALSE(is_accepted([](CommonSection& common) {
     for (std::uint32_t id = 10; common.units.size() <= max_armed_unit_count; ++id) {

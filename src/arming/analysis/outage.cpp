@@ -176,8 +176,7 @@ float Outage::compute_imbalance_mw(std::span<const ShedLoad> shed) const {
   float imbalance_mw = 0;
   for (const std::uint32_t index : units_) {
     const AvailableUnit& unit = model_->unit_trips_->get_units()[index];
-    const bool is_member = std::ranges::count(contingencies_, unit.contingency) > 0;
-    imbalance_mw += is_member ? 0 : float(unit.output_mw);
+    imbalance_mw += unit.is_lost_in(contingencies_) ? 0 : float(unit.output_mw);
   }
   for (const ContingencyId id : contingencies_) {
     imbalance_mw += model_->signed_losses_mw_[id];

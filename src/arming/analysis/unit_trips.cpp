@@ -18,10 +18,8 @@ UnitIndices UnitTrips::list_tripped(const ContingencySet& contingencies) const {
 
 UnitIndices UnitTrips::list_added(const ContingencySet& contingencies) const {
   UnitIndices indices = list_tripped(contingencies);
-  std::erase_if(indices, [&](std::uint32_t index) {
-    return std::ranges::any_of(contingencies,
-                               [&](ContingencyId id) { return units_[index].contingency == id; });
-  });
+  std::erase_if(indices,
+                [&](std::uint32_t index) { return units_[index].is_lost_in(contingencies); });
   return indices;
 }
 

@@ -25,6 +25,8 @@ struct AvailableUnit {
   SubstationId substation = 0;
   /// The contingency that monitors it.
   std::optional<ContingencyId> contingency;
+  /// The radial lines that it is behind, the nearest first.
+  std::vector<ContingencyId> radial_lines;
   double output_mw = 0;
   /// What it counts towards the cap, which allows for a rise of its output while the table is used.
   std::uint32_t max_output_kw = 0;
@@ -33,6 +35,13 @@ struct AvailableUnit {
   /// Of its whole trip, in MW of customer load.
   double cost = 0;
   ResponseShares shares;
+
+  /// Whether the loss of one of the contingencies includes it.
+  bool is_lost_in(const ContingencySet& contingencies) const {
+    return std::ranges::any_of(contingencies, [&](ContingencyId member) {
+      return contingency == member || std::ranges::count(radial_lines, member) > 0;
+    });
+  }
 };
 
 struct UnitLimits {
@@ -45,20 +54,25 @@ struct UnitLimits {
 /// Threads may select for different contingencies at once.
 class UnitTrips {
  public:
-  /// units are in ascending order of ID. No contingency trips any at first.
+  /// units are in ascending order of ID. No contingency trips any at first. source_counts is by
+  /// contingency: the number of generators behind a radial line.
   UnitTrips(std::vector<AvailableUnit> units, const UnitLimits& limits,
-            std::size_t contingency_count)
-      : units_(std::move(units)), limits_(limits), selections_(contingency_count) {}
+            std::vector<std::uint32_t> source_counts)
+      : units_(std::move(units)),
+        limits_(limits),
+        source_counts_(std::move(source_counts)),
+        selections_(source_counts_.size()) {}
 
   const std::vector<AvailableUnit>& get_units() const { return units_; }
   const UnitLimits& get_limits() const { return limits_; }
+  std::uint32_t get_source_count(ContingencyId line) const { return source_counts_[line]; }
 
   const UnitIndices& get_selection(ContingencyId id) const { return selections_[id]; }
   void set_selection(ContingencyId id, UnitIndices indices) {
     selections_[id] = std::move(indices);
   }
   UnitIndices list_tripped(const ContingencySet& contingencies) const;
-  /// list_tripped, without the units whose own loss is one of the contingencies.
+  /// list_tripped, without the units that the losses of the contingencies include.
   UnitIndices list_added(const ContingencySet& contingencies) const;
 
   /// nullopt if one of the units is not available.
@@ -85,6 +99,7 @@ class UnitTrips {
 
   std::vector<AvailableUnit> units_;
   UnitLimits limits_;
+  std::vector<std::uint32_t> source_counts_;
   std::vector<UnitIndices> selections_;
 };
 

@@ -89,6 +89,7 @@ void SinglePlanner::plan_single(ContingencyId id) {
   ContingencyRule rule{common.contingencies[id].state,
                        order.round_up_to_units(balance_.get_loss_mw(id))};
   rule.radial_line = common.contingencies[id].radial_line;
+  rule.source_count = common.contingencies[id].source_count;
   rule.supply = std::min(rule.loss, order.round_up_to_units(balance_.get_supply_mw(id)));
   rule.power_kw = convert_to_kw(balance_.compute_power_mw(id));
   rule.min_power_kw = convert_to_kw(balance_.compute_min_power_mw(id));

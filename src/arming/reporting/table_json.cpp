@@ -119,6 +119,9 @@ Json convert_common(const CommonSection& common) {
     if (!rule.units.empty()) {
       contingencies.back()["units"] = rule.units;
     }
+    if (rule.source_count != 1) {
+      contingencies.back()["source_count"] = rule.source_count;
+    }
   }
   Json document = {{"feeder_count", common.feeder_count},
                    {"balance_headroom", common.balance_headroom},
@@ -233,6 +236,7 @@ CommonSection parse_common(const Json& common, std::uint32_t zone_count) {
       section.contingencies.back().radial_line = rule.at("radial_line").get<ContingencyId>();
     }
     section.contingencies.back().units = rule.value("units", std::vector<std::uint32_t>{});
+    section.contingencies.back().source_count = rule.value("source_count", 1U);
   }
   section.units = common.value("units", std::vector<ArmedUnit>{});
   section.max_generation_trip_kw = common.value("max_generation_trip_kw", 0U);

@@ -61,8 +61,7 @@ double compute_max_single_mw(const GridModel& model, const FlowSolution& solutio
 }
 
 bool is_unit_available(const GridModel& model, const GridSnapshot& snapshot,
-                       const Settings& settings, const PowerFlow& power_flow,
-                       const RadialLines& radial_lines, UnitId id) {
+                       const Settings& settings, const PowerFlow& power_flow, UnitId id) {
   const PointState& state = snapshot.generators[get_generator_index(id)];
   const BusIndex bus = model.generators[get_generator_index(id)].bus;
   return state.is_closed && state.is_trusted && !state.is_bay_silent && !state.has_failed_breaker &&
@@ -70,10 +69,36 @@ bool is_unit_available(const GridModel& model, const GridSnapshot& snapshot,
          snapshot.substations[model.buses[bus].substation] == SubstationHealth::healthy &&
          !model.substations[model.buses[bus].substation].is_ems_only &&
          !std::ranges::binary_search(settings.inhibited_units, id) &&
-         power_flow.get_island(bus) == 0 &&
-         std::ranges::none_of(radial_lines.get_lines(), [&](ContingencyId line) {
-           return radial_lines.is_bus_behind(bus, line);
-         });
+         power_flow.get_island(bus) == 0;
+}
+
+/// The nearest line comes first.
+std::vector<ContingencyId> list_radial_lines(const RadialLines& radial_lines, BusIndex bus) {
+  std::vector<ContingencyId> lines;
+  std::ranges::copy_if(radial_lines.get_lines(), std::back_inserter(lines),
+                       [&](ContingencyId line) { return radial_lines.is_bus_behind(bus, line); });
+  std::ranges::sort(lines, [&](ContingencyId first, ContingencyId second) {
+    return first != second && radial_lines.is_behind(first, second);
+  });
+  return lines;
+}
+
+/// By contingency. An idle generator counts if its governor can load it.
+std::vector<std::uint32_t> count_sources(const GridModel& model, const FlowSolution& solution,
+                                         const BalanceConstraint& balance) {
+  std::vector<std::uint32_t> counts(model.contingencies.size());
+  for (std::size_t index = 0; index < model.generators.size(); ++index) {
+    const Generator& generator = model.generators[index];
+    if (balance.get_main_island().topology.generators[index] &&
+        (generator.participation > 0 ||
+         std::abs(solution.generator_output_mw[index]) >= min_unit_output_mw)) {
+      for (const ContingencyId line :
+           list_radial_lines(balance.get_radial_lines(), generator.bus)) {
+        ++counts[line];
+      }
+    }
+  }
+  return counts;
 }
 
 std::uint32_t round_up_to_kw(double power_mw) {
@@ -93,10 +118,17 @@ UnitTrips make_unit_trips(const GridModel& model, const GridSnapshot& snapshot,
     const double output_mw = solution.generator_output_mw[index];
     if ((considered_units != nullptr && !std::ranges::binary_search(*considered_units, id)) ||
         output_mw < min_unit_output_mw || units.size() == max_armed_unit_count ||
-        !is_unit_available(model, snapshot, settings, power_flow, balance.get_radial_lines(), id)) {
+        !is_unit_available(model, snapshot, settings, power_flow, id)) {
       continue;
     }
     const Generator& generator = model.generators[index];
+    std::vector<ContingencyId> lines = list_radial_lines(balance.get_radial_lines(), generator.bus);
+    // The rule has no loss for a line that feeds the unit's side, so it would count the unit even
+    // after that line has opened.
+    if (std::ranges::any_of(lines,
+                            [&](auto line) { return balance.get_real_loss_mw(line) == 0; })) {
+      continue;
+    }
     // The power flow spreads the grid's losses and the meters' errors over every unit.
     const double high_mw = std::max<double>(output_mw, snapshot.generators[index].mw);
     const ResponseShares shares = balance.compute_unit_shares(id);
@@ -105,6 +137,7 @@ UnitTrips make_unit_trips(const GridModel& model, const GridSnapshot& snapshot,
          .bus = generator.bus,
          .substation = model.buses[generator.bus].substation,
          .contingency = find_monitoring_contingency(model, id),
+         .radial_lines = std::move(lines),
          .output_mw = output_mw,
          .max_output_kw =
              round_up_to_kw(std::clamp(generator.capacity_mw, high_mw, max_load_growth * high_mw)),
@@ -116,7 +149,7 @@ UnitTrips make_unit_trips(const GridModel& model, const GridSnapshot& snapshot,
   const UnitLimits limits{
       static_cast<std::uint32_t>(1000 * model.max_generation_trip_mw.value_or(0)),
       compute_max_single_mw(model, solution, balance.get_main_island())};
-  return {std::move(units), limits, model.contingencies.size()};
+  return {std::move(units), limits, count_sources(model, solution, balance)};
 }
 
 void add_armed_units(const UnitTrips& trips, const ShedOrder& order, CommonSection& common) {
@@ -125,6 +158,12 @@ void add_armed_units(const UnitTrips& trips, const ShedOrder& order, CommonSecti
     common.units.push_back({unit.id, unit.substation, unit.max_output_kw,
                             order.round_down_to_units(unit.output_mw),
                             order.round_up_to_units(unit.loss_mw), unit.contingency});
+    if (!unit.contingency && !unit.radial_lines.empty()) {
+      common.units.back().contingency = unit.radial_lines.front();
+    }
+    for (const ContingencyId line : unit.radial_lines) {
+      common.contingencies[line].source_count = trips.get_source_count(line);
+    }
   }
 }
 
@@ -147,6 +186,7 @@ void remove_unused_units(CommonSection& common) {
   common.units = std::move(used);
   if (common.units.empty()) {
     common.max_generation_trip_kw = 0;
+    std::ranges::for_each(common.contingencies, [](auto& rule) { rule.source_count = 1; });
   }
 }
 

@@ -6,7 +6,8 @@
 namespace ras {
 
 /// The registered units that a table may rely on: closed, generating, measured, not inhibited, at a
-/// substation that acts on a live table, and in the main island behind no radial line. If
+/// substation that acts on a live table, and in the main island. A radial line that one is behind
+/// must supply that island. If
 /// considered_units is not null, the others are left out too.
 UnitTrips make_unit_trips(const GridModel& model, const GridSnapshot& snapshot,
                           const Settings& settings, const PowerFlow& power_flow,

@@ -74,7 +74,8 @@ struct ArmedUnit {
   /// In balance units: its output, and that plus the headroom that its inertia and governor gave.
   std::uint32_t supply = 0;
   std::uint32_t loss = 0;
-  /// The contingency that monitors it.
+  /// The nearest contingency whose loss includes it: the one that monitors it, or else a radial
+  /// line. The radial lines that this one is behind are its own contingencies too.
   std::optional<ContingencyId> contingency;
 
   bool operator==(const ArmedUnit&) const = default;
@@ -108,6 +109,9 @@ struct ContingencyRule {
   /// The units that it trips: indices into CommonSection::units, in ascending order. Only a line
   /// with a loss of 0 has any. Its first credits, up to the loss of these units, are no reserves.
   std::vector<std::uint32_t> units;
+  /// The number of generators that its loss includes. 1 unless it is a radial line in a table that
+  /// arms units.
+  std::uint32_t source_count = 1;
 
   bool operator==(const ContingencyRule&) const = default;
 };

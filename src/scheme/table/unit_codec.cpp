@@ -17,8 +17,10 @@ enum UnitColumn : std::uint8_t {
   /// One more than the ID, or 0 for none.
   unit_contingencies,
   unit_indices,
+  /// By contingency.
+  source_counts,
 };
-static_assert(unit_indices + 1 == unit_column_count);
+static_assert(source_counts + 1 == unit_column_count);
 
 }  // namespace
 
@@ -37,6 +39,7 @@ void append_unit_columns(const CommonSection& common, Columns& columns) {
   }
   for (const ContingencyRule& rule : common.contingencies) {
     added[unit_counts].push_back(std::ssize(rule.units));
+    added[source_counts].push_back(rule.source_count);
     std::int64_t next_index = 0;
     for (const std::uint32_t index : rule.units) {
       added[unit_indices].push_back(index - next_index);
@@ -66,6 +69,8 @@ void read_unit_columns(ColumnReader& reader, std::size_t first_column, CommonSec
   for (ContingencyRule& rule : common.contingencies) {
     rule.units.resize(reader.read_count(first_column + unit_counts, first_column + unit_indices));
     reader.require(rule.units.empty() || rule.loss == 0);
+    rule.source_count = reader.read(first_column + source_counts);
+    reader.require(rule.source_count > 0);
     std::int64_t next_index = 0;
     for (std::uint32_t& index : rule.units) {
       index =

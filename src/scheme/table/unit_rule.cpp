@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "scheme/table/radial_chain.hpp"
+
 namespace ras {
 namespace {
 
@@ -23,31 +25,47 @@ std::uint64_t sum_unit_losses(const CommonSection& common, const ContingencyRule
   return total;
 }
 
+bool is_own_contingency(const CommonSection& common, const ArmedUnit& unit, ContingencyId id) {
+  return unit.contingency &&
+         (*unit.contingency == id || is_behind(common.contingencies, *unit.contingency, id));
+}
+
 bool is_commanded_loss(const CommonSection& common, std::span<const ContingencyId> events,
                        std::size_t relieved_count, ContingencyId id) {
   if (common.contingencies[id].loss == 0 || std::ranges::count(events, id) != 1) {
     return false;
   }
   const auto position = static_cast<std::size_t>(std::ranges::find(events, id) - events.begin());
-  return std::ranges::any_of(events.first(std::min(position, relieved_count)), [&](auto earlier) {
-    return earlier < common.contingencies.size() &&
-           common.contingencies[earlier].state == ContingencyState::armed &&
-           std::ranges::any_of(common.contingencies[earlier].units, [&](std::uint32_t index) {
-             return common.units[index].contingency == id;
-           });
-  });
+  const auto earlier = events.first(std::min(position, relieved_count));
+  const auto get_tripped_units = [&](ContingencyId event) {
+    return event < common.contingencies.size() &&
+                   common.contingencies[event].state == ContingencyState::armed
+               ? std::span(common.contingencies[event].units)
+               : std::span<const std::uint32_t>();
+  };
+  std::uint32_t tripped_count = 0;
+  for (auto event = earlier.begin(); event != earlier.end(); ++event) {
+    for (const std::uint32_t index : get_tripped_units(*event)) {
+      const auto trips_unit = [&](ContingencyId other) {
+        return std::ranges::binary_search(get_tripped_units(other), index);
+      };
+      if (is_own_contingency(common, common.units[index], id) &&
+          std::none_of(earlier.begin(), event, trips_unit) &&
+          ++tripped_count == common.contingencies[id].source_count) {
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
-/// visit also gets the rule of the unit's own contingency if that is an event, and otherwise null.
+/// visit gets the index of the unit, and whether it is lost.
 template <typename Visitor>
 void UnitSelection::visit_selected_units(const Visitor& visit) const {
   for (std::size_t index = 0; index < count_words(); ++index) {
     for (std::uint64_t bits = words_[index].selected; bits != 0; bits &= bits - 1) {
       const int bit = std::countr_zero(bits);
-      const ArmedUnit& unit = common_.units[index * word_size + bit];
-      const bool is_lost = (words_[index].lost >> bit & 1) != 0;
-      visit(unit,
-            is_lost && unit.contingency ? &common_.contingencies[*unit.contingency] : nullptr);
+      visit(index * word_size + bit, (words_[index].lost >> bit & 1) != 0);
     }
   }
 }
@@ -55,62 +73,55 @@ void UnitSelection::visit_selected_units(const Visitor& visit) const {
 void UnitSelection::add_trips(ContingencyId id) {
   for (const std::uint32_t index : common_.contingencies[id].units) {
     const std::uint64_t bit = std::uint64_t{1} << index % word_size;
-    const bool is_selected = (words_[index / word_size].selected & bit) != 0;
-    has_shared_unit_ |= is_selected;
-    output_kw_ += is_selected ? 0 : common_.units[index].output_kw;
+    if ((words_[index / word_size].selected & bit) != 0) {
+      has_shared_unit_ = true;
+      continue;
+    }
+    output_kw_ += common_.units[index].output_kw;
+    loss_ += common_.units[index].loss;
     words_[index / word_size].selected |= bit;
   }
 }
 
+bool UnitSelection::includes_loss(ContingencyId line, ContingencyId id) const {
+  return common_.contingencies[line].loss > 0 && is_behind(common_.contingencies, id, line);
+}
+
 void UnitSelection::add_own_loss(ContingencyId id) {
-  if (common_.contingencies[id].loss == 0) {
+  const ContingencyRule& rule = common_.contingencies[id];
+  if (rule.loss == 0) {
     return;
   }
-  visit_selected_units([&](const ArmedUnit& unit, const ContingencyRule* /*own_rule*/) {
-    if (unit.contingency == id) {
-      const auto index = static_cast<std::size_t>(&unit - common_.units.data());
+  std::int64_t loss = 0;
+  visit_selected_units([&](std::size_t index, bool is_lost) {
+    if (!is_lost && is_own_contingency(common_, common_.units[index], id)) {
       words_[index / word_size].lost |= std::uint64_t{1} << index % word_size;
       has_shared_unit_ = true;
+      loss += common_.units[index].loss;
     }
   });
+  if (loss > 0) {
+    reported_loss_ += std::min<std::int64_t>(loss, rule.loss);
+    credited_loss_ += std::min(loss, sum_credits(rule));
+  }
 }
 
 UnitSet UnitSelection::list_units() const {
   UnitSet units;
-  visit_selected_units([&](const ArmedUnit& unit, const ContingencyRule* /*own_rule*/) {
-    units.push_back(unit.unit);
-  });
+  visit_selected_units(
+      [&](std::size_t index, bool /*is_lost*/) { units.push_back(common_.units[index].unit); });
   return units;
 }
 
 std::int64_t UnitSelection::compute_assured_supply() const {
   std::int64_t total = 0;
   std::int64_t largest = 0;
-  visit_selected_units([&](const ArmedUnit& unit, const ContingencyRule* own_rule) {
-    const std::int64_t supply = own_rule == nullptr ? unit.supply : 0;
+  visit_selected_units([&](std::size_t index, bool is_lost) {
+    const std::int64_t supply = is_lost ? 0 : common_.units[index].supply;
     total += supply;
     largest = std::max(largest, supply);
   });
   return total - largest;
-}
-
-std::int64_t UnitSelection::compute_added_loss() const {
-  std::int64_t total = 0;
-  visit_selected_units([&](const ArmedUnit& unit, const ContingencyRule* own_rule) {
-    total += unit.loss - (own_rule == nullptr ? 0 : std::min(unit.loss, own_rule->loss));
-  });
-  return total;
-}
-
-// Load that is shed beyond a unit's loss is taken up by the generators within seconds, so it
-// cannot count towards a later loss. That includes what the unit's own entry has shed for it.
-std::int64_t UnitSelection::compute_max_credit() const {
-  std::int64_t total = 0;
-  visit_selected_units([&](const ArmedUnit& unit, const ContingencyRule* own_rule) {
-    total +=
-        std::max<std::int64_t>(0, unit.loss - (own_rule == nullptr ? 0 : sum_credits(*own_rule)));
-  });
-  return total;
 }
 
 void UnitBalance::clear_segments(ContingencyId id) {

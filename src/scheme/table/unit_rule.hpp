@@ -14,8 +14,12 @@ inline constexpr std::size_t max_armed_unit_count = 4096;
 /// The sum of ArmedUnit::loss over the rule's units.
 std::uint64_t sum_unit_losses(const CommonSection& common, const ContingencyRule& rule);
 
-/// Whether the event is the own report of a unit that an earlier event has tripped. It is then the
-/// same loss, and adds nothing. A unit that is reported twice has returned, so both reports count.
+/// Whether the contingency monitors the unit, or is a radial line that the unit is behind. The trip
+/// of the unit can then make it report a loss.
+bool is_own_contingency(const CommonSection& common, const ArmedUnit& unit, ContingencyId id);
+
+/// Whether earlier events have tripped every generator that the event has lost. It is then the same
+/// loss, and adds nothing. A supply that is reported twice has returned, so both reports count.
 /// The first relieved_count events trip their units. id must be in the table.
 bool is_commanded_loss(const CommonSection& common, std::span<const ContingencyId> events,
                        std::size_t relieved_count, ContingencyId id);
@@ -29,7 +33,16 @@ class UnitSelection {
   UnitSelection(const CommonSection& common, const EventVisitor& visit_events) : common_(common) {
     std::fill_n(words_.begin(), count_words(), Word{});
     visit_events([this](ContingencyId id) { add_trips(id); });
-    visit_events([this](ContingencyId id) { add_own_loss(id); });
+    visit_events([&](ContingencyId id) {
+      // The loss of a radial line includes the losses behind it.
+      bool is_included = false;
+      if (common.contingencies[id].radial_line) {
+        visit_events([&](ContingencyId line) { is_included |= includes_loss(line, id); });
+      }
+      if (!is_included) {
+        add_own_loss(id);
+      }
+    });
   }
 
   UnitSet list_units() const;
@@ -40,9 +53,11 @@ class UnitSelection {
   /// It leaves out the units whose own loss is one of the events.
   std::int64_t compute_assured_supply() const;
   /// In balance units: what the units add to the losses of the events.
-  std::int64_t compute_added_loss() const;
+  std::int64_t compute_added_loss() const { return loss_ - reported_loss_; }
   /// In balance units: the most that the feeders of all lines may count as shed for the units.
-  std::int64_t compute_max_credit() const;
+  /// Generators take up a shed beyond the units' loss within seconds, so that cannot count towards
+  /// a later loss. Nor can what the entries of their own contingencies have shed for them.
+  std::int64_t compute_max_credit() const { return loss_ - credited_loss_; }
 
  private:
   static constexpr std::size_t word_size = 64;
@@ -50,12 +65,13 @@ class UnitSelection {
   /// A bit for each of word_size consecutive units.
   struct Word {
     std::uint64_t selected;
-    /// Its own contingency is one of the events too.
+    /// An own contingency is one of the events too.
     std::uint64_t lost;
   };
 
   std::size_t count_words() const { return (common_.units.size() + word_size - 1) / word_size; }
   void add_trips(ContingencyId id);
+  bool includes_loss(ContingencyId line, ContingencyId id) const;
   void add_own_loss(ContingencyId id);
   template <typename Visitor>
   void visit_selected_units(const Visitor& visit) const;
@@ -63,6 +79,11 @@ class UnitSelection {
   const CommonSection& common_;
   std::array<Word, max_armed_unit_count / word_size> words_;
   std::uint64_t output_kw_ = 0;
+  /// In balance units: the loss of the units, and the parts of it that the loss and the credits of
+  /// their own contingencies cover.
+  std::int64_t loss_ = 0;
+  std::int64_t reported_loss_ = 0;
+  std::int64_t credited_loss_ = 0;
   bool has_shared_unit_ = false;
 };
 

@@ -24,7 +24,7 @@ void commit_episode(ReplicatedState& state, const CommitTable& table, StepTimer&
   }
   const EventPointer latest = state.get_history().events.back();
   for (const FeederId feeder : latest->entry.feeders) {
-    trips.trips.push_back({{.feeder = feeder,
+    trips.trips.push_back({{.actuator = feeder,
                             .event = latest->record.id,
                             .version = table_id.version,
                             .commanded_at = latest->record.detected_at}});

@@ -131,7 +131,7 @@ class Leader {
         confirmation->sent_at = confirmation->events.front().detected_at;
         for (TripRecord& trip : confirmation->trips) {
           trip.commanded_at = confirmation->events.front().detected_at;
-          grid_.set_feeder_closed(trip.feeder, false);
+          grid_.set_feeder_closed(trip.actuator.get_feeder(), false);
         }
       }
     }

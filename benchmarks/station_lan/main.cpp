@@ -18,7 +18,7 @@ void encode_five_trips(benchmark::State& state) {
   for ([[maybe_unused]] auto iteration : state) {
     for (const FeederId feeder : publication.feeders) {
       publisher.set_command(
-          {.feeder = feeder, .event = EventId{7, 1}, .expires_at = start_time + 1s});
+          {.actuator = feeder, .event = EventId{7, 1}, .expires_at = start_time + 1s});
     }
     session.encode_datagram(publisher.poll_message(start_time).value(), datagram);
   }

@@ -266,7 +266,7 @@ void Plant::step_load(double percent) {
 void Plant::execute_command(const BreakerCommand& command) {
   nlohmann::json record = describe_command(command, world_.get_time());
   world_.scheduler.schedule_after(breaker_time_, [=, this]() mutable {
-    const FeederId feeder = command.feeder;
+    const FeederId feeder = command.actuator.get_feeder();
     const bool is_trip = command.action == BreakerAction::trip;
     grid_.advance_to(world_.get_time());
     record["substation"] = world_.model.get_feeder_substation(feeder);

@@ -43,8 +43,8 @@ void BreakerPanel::handle_message(const goose::ReceivedPdu& message,
 
 BreakerPanel::HandledCommand BreakerPanel::apply_command(const BreakerCommand& command,
                                                          bool is_test, TimePoint received_at) {
-  const float load_mw = shared_.get_point({PointKind::feeder, command.feeder}).value;
-  SharedFeeder& feeder = shared_.get_feeders()[command.feeder];
+  const float load_mw = shared_.get_point({PointKind::feeder, command.actuator.get_feeder()}).value;
+  SharedFeeder& feeder = shared_.get_feeders()[command.actuator.get_feeder()];
   const bool is_trip = command.action == BreakerAction::trip;
   const bool is_expired = received_at >= command.expires_at;
   const bool can_move = is_trip ? feeder.is_closed && !feeder.is_jammed : !feeder.is_closed;

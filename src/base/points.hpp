@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "base/ids.hpp"
+#include "base/actuator.hpp"
 #include "base/time.hpp"
 
 namespace ras {
@@ -24,6 +24,11 @@ struct PointId {
   auto operator<=>(const PointId&) const = default;
   RAS_FIELDS(kind, index)
 };
+
+/// The point that has the actuator's power and breaker position.
+constexpr PointId get_point(ActuatorId actuator) {
+  return {actuator.is_unit() ? PointKind::generator : PointKind::feeder, actuator.index};
+}
 
 /// One reading from the station LAN.
 struct PointSample {
@@ -59,7 +64,8 @@ constexpr bool is_frequency_cause(TripCause cause) {
 /// A command on the station LAN. It is withdrawn at expires_at. A command whose event is a test
 /// carries the test flag and moves no breaker.
 struct BreakerCommand {
-  FeederId feeder = 0;
+  ActuatorId actuator;
+  /// Never a close for a unit.
   BreakerAction action = BreakerAction::trip;
   /// Absent for a close, an ordered trip, and a trip for which is_frequency_cause holds.
   std::optional<EventId> event;

@@ -251,7 +251,7 @@ void Controller::publish_changes(const StateChanges& changes) {
   }
   for (const TripRecord& trip : changes.trips) {
     if (trip.event && trip.outcome == TripOutcome::tripped) {
-      batch.items.push_back({*trip.event, trip.feeder});
+      batch.items.push_back({*trip.event, trip.actuator.get_feeder()});
     }
   }
   if (!batch.items.empty()) {

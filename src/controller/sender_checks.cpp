@@ -31,7 +31,7 @@ bool is_own_statement(const GridModel& model, NodeId substation, const Statement
     return owns_feeder(opening->feeder) && std::isfinite(opening->load_mw);
   }
   const auto* const selection = std::get_if<Selection>(&statement);
-  return selection != nullptr && !selection->report.id.is_test &&
+  return selection != nullptr && !selection->report.id.is_test && selection->units.empty() &&
          are_events_valid(model, {&selection->report, 1}) &&
          std::ranges::all_of(selection->feeders, [&](const SelectedFeeder& selected) {
            return owns_feeder(selected.feeder) &&
@@ -99,7 +99,8 @@ bool may_send(const GridModel& model, const GridModel& sender_model, NodeId send
                                return is_own_statement(model, sender, statement);
                              }) &&
          std::ranges::all_of(confirmation.trips, [&](const TripRecord& trip) {
-           return owns_point(model, sender, {PointKind::feeder, trip.feeder}) &&
+           return trip.actuator.is_feeder() &&
+                  owns_point(model, sender, get_point(trip.actuator)) &&
                   trip.cause <= TripCause::relief && trip.outcome <= TripOutcome::breaker_failed &&
                   std::isfinite(trip.load_mw) && trip.earlier_position <= EarlierPosition::open &&
                   trip.evidence <= TripEvidence::pickup;

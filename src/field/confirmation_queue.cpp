@@ -20,7 +20,7 @@ constexpr std::size_t max_messages_per_retry = 8;
 constexpr std::size_t max_statement_bytes = 1000;
 
 bool is_same_command(const TripRecord& first, const TripRecord& second) {
-  return first.feeder == second.feeder && first.commanded_at == second.commanded_at &&
+  return first.actuator == second.actuator && first.commanded_at == second.commanded_at &&
          first.event == second.event && first.cause == second.cause;
 }
 
@@ -53,7 +53,7 @@ void ConfirmationQueue::add_trip(const TripRecord& trip, const std::optional<Eve
 void ConfirmationQueue::cancel_trip(const BreakerCommand& command,
                                     std::span<OutgoingMessage> messages) {
   const auto is_cancelled = [&](const TripRecord& trip) {
-    return trip.feeder == command.feeder && trip.event == command.event;
+    return trip.actuator == command.actuator && trip.event == command.event;
   };
   std::erase_if(items_, [&](const Item& item) { return item.trip && is_cancelled(*item.trip); });
   for (OutgoingMessage& outgoing : messages) {

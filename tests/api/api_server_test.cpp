@@ -104,7 +104,7 @@ TEST_F(Api, PagesRepeatAndOmitNothingWhileEventsArrive) {
 }
 
 TEST_F(Api, PagesHaveBothRecordsOfASlowBreaker) {
-  const TripRecord tripped{.feeder = 3, .commanded_at = ApiFixture::start_time};
+  const TripRecord tripped{.actuator = 3, .commanded_at = ApiFixture::start_time};
   TripRecord failed = tripped;
   failed.outcome = TripOutcome::breaker_failed;
   fixture.history.other_trips =

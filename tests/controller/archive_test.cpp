@@ -71,7 +71,7 @@ TEST_F(Archive, UnarchivedRecordsSurviveSnapshotsAndRestarts) {
   expected_feeders.emplace_back(0);
   for (std::uint32_t index = 0; index < 2; ++index) {
     const TripRecord trip{
-        .feeder = index, .cause = TripCause::underfrequency, .commanded_at = get_now()};
+        .actuator = index, .cause = TripCause::underfrequency, .commanded_at = get_now()};
     send_to_controllers(get_substation(index), Confirmation{{}, {trip}, get_now()});
     const ChangeModel change{
         index, encode_model(model), "test", {index, make_default_settings(model)}};

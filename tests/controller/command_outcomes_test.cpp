@@ -103,7 +103,7 @@ TEST_F(CommandOutcomes, ManualShedThatNeverArrivedIsNotCompletedByAStage) {
   execute_orders_for(2s);
   for (const FeederId feeder : result.feeders) {
     send_to_controllers(get_substation(feeder),
-                        Confirmation{.trips = {{.feeder = feeder,
+                        Confirmation{.trips = {{.actuator = feeder,
                                                 .cause = TripCause::underfrequency,
                                                 .commanded_at = tripped_at}},
                                      .sent_at = get_now()});

@@ -11,9 +11,9 @@ using testing::ElementsAre;
 EpisodeSummary summarize_episode_on_version(Version version) {
   StoredEvent event;
   event.entry = {{.version = version}, true, {1, 2}, 24};
-  event.trips = {{{.feeder = 1, .cause = TripCause::local_default, .load_mw = 8}},
-                 {{.feeder = 3, .cause = TripCause::local_default, .load_mw = 5}},
-                 {{.feeder = 4, .cause = TripCause::makeup, .load_mw = 9}}};
+  event.trips = {{{.actuator = 1, .cause = TripCause::local_default, .load_mw = 8}},
+                 {{.actuator = 3, .cause = TripCause::local_default, .load_mw = 5}},
+                 {{.actuator = 4, .cause = TripCause::makeup, .load_mw = 9}}};
   return summarize_episode(std::array{std::make_shared<const StoredEvent>(event)});
 }
 
@@ -26,10 +26,10 @@ TEST(EventSummary, TheDefaultsEntryHasEveryFeederThatASubstationSelected) {
 TEST(EventSummary, ALaterEventNeverLowersTheDefaultsEntry) {
   StoredEvent first;
   first.entry = {{}, true, {1, 2}, 24};
-  first.trips = {{{.feeder = 1, .cause = TripCause::local_default, .load_mw = 8}},
-                 {{.feeder = 2, .cause = TripCause::local_default, .load_mw = 8}}};
+  first.trips = {{{.actuator = 1, .cause = TripCause::local_default, .load_mw = 8}},
+                 {{.actuator = 2, .cause = TripCause::local_default, .load_mw = 8}}};
   StoredEvent second = first;
-  second.trips = {{{.feeder = 3, .cause = TripCause::local_default, .load_mw = 5}}};
+  second.trips = {{{.actuator = 3, .cause = TripCause::local_default, .load_mw = 5}}};
   const EpisodeSummary summary = summarize_episode(std::array{
       std::make_shared<const StoredEvent>(first), std::make_shared<const StoredEvent>(second)});
   EXPECT_DOUBLE_EQ(summary.prefix_entries[1].load_mw - summary.prefix_entries[0].load_mw, 5);

@@ -142,7 +142,7 @@ TEST_F(FormatLevels, OutdatedSubstationIsSentNoCloseUntilItIsUpgraded) {
   send_to_controllers(
       get_substation(feeder),
       Confirmation{
-          .trips = {{.feeder = feeder, .cause = TripCause::manual, .commanded_at = get_now()}},
+          .trips = {{.actuator = feeder, .cause = TripCause::manual, .commanded_at = get_now()}},
           .sent_at = get_now()});
   outdated_nodes = {get_substation(feeder)};
   run_with_field(6s);

@@ -174,7 +174,7 @@ TEST_F(DepressedReadingMakeup, LateConfirmationsCauseNone) {
     Confirmation single{.sent_at = get_now()};
     single.trips = {trip};
     single.events = {event};
-    send_to_controllers(get_substation(trip.feeder), single);
+    send_to_controllers(get_substation(trip.actuator.get_feeder()), single);
   }
   execute_orders_for(8s);
   EXPECT_THAT(ordered_feeders, IsEmpty());
@@ -709,7 +709,7 @@ TEST(UsesRealVersion, ReportWithoutATableNeedsATripFromTheEpisodesVersion) {
   };
   event.trips.push_back({{.version = default_version}});
   EXPECT_FALSE(check_event());
-  event.trips.push_back({{.feeder = 1, .version = 7}});
+  event.trips.push_back({{.actuator = 1, .version = 7}});
   EXPECT_TRUE(check_event());
 }
 

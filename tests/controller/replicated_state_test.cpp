@@ -83,7 +83,7 @@ TEST(ReplicatedState, LateEventOnAnEarlierVersionLeavesAnAcknowledgedEntry) {
     ReplicatedState state = make_state();
     commit_tables(state, 1, 3);
     const EventRecord event = make_event(0, make_table(3, 6s), 1500ms);
-    state.apply_command(RecordTrips{{event}, {{{.feeder = 3, .event = event.id, .version = 3}}}});
+    state.apply_command(RecordTrips{{event}, {{{.actuator = 3, .event = event.id, .version = 3}}}});
     const PrefixEntry entry = state.get_history().find_event(event.id)->entry;
     ASSERT_THAT(entry.feeders, Not(IsEmpty()));
     commit_tables(state, 4, last_version);
@@ -164,7 +164,7 @@ TEST(ReplicatedState, EventAfterAKeptEpisodeCarriesTheLateEventThatItLacks) {
   ReplicatedState state = make_state();
   commit_tables(state, 1, 2);
   const EventRecord kept = make_event(1, make_table(2, 4s), 1500ms);
-  state.apply_command(RecordTrips{{kept}, {{{.feeder = 3, .event = kept.id, .version = 2}}}});
+  state.apply_command(RecordTrips{{kept}, {{{.actuator = 3, .event = kept.id, .version = 2}}}});
   commit_tables(state, 3, 10);
   // Version 2 covers the first event but not the second, which stays on version 1.
   state.apply_command(RecordTrips{
@@ -180,7 +180,8 @@ TEST(ReplicatedState, EventWithNoTripsStaysInTheEpisodeWhoseTripsConfirmItsVersi
   commit_tables(state, 1, 2);
   const CommitTable table = make_table(2, 4s);
   const std::vector events = {make_event(1, table, 1500ms), make_event(2, table, 1510ms)};
-  state.apply_command(RecordTrips{events, {{{.feeder = 3, .event = events[1].id, .version = 2}}}});
+  state.apply_command(
+      RecordTrips{events, {{{.actuator = 3, .event = events[1].id, .version = 2}}}});
   state.apply_command(RecordTrips{{make_event(0, make_table(1, 2s), 3490ms)}});
   EXPECT_THAT(state.get_history().find_episode(events[1].id), SizeIs(2));
 }
@@ -286,7 +287,7 @@ TEST(ReplicatedState, OpeningAfterManyFailuresIsStoredBeforeItCountsAsCommitted)
   const CommitTable table = make_table(1, 0s);
   const EventRecord event = make_event(0, table, 2s);
   state.apply_command(table);
-  TripRecord trip{.feeder = 3, .event = event.id, .outcome = TripOutcome::breaker_failed};
+  TripRecord trip{.actuator = 3, .event = event.id, .outcome = TripOutcome::breaker_failed};
   for (int failure_index = 0; failure_index < 10; ++failure_index) {
     trip.commanded_at = event.detected_at + failure_index * 1s;
     state.apply_command(RecordTrips{{event}, {{trip}}});
@@ -352,8 +353,8 @@ TEST(ReplicatedState, UnknownFormatVersionsAreRefused) {
 
 TEST(ShedLedger, NoTripIsExpectedOfATargetThatAnEarlierTripHadOpened) {
   ShedLedger ledger;
-  ledger.record_target({.feeder = 1, .commanded_at = start_time + 5s});
-  ledger.record_trip({.feeder = 1, .commanded_at = start_time});
+  ledger.record_target({.actuator = 1, .commanded_at = start_time + 5s});
+  ledger.record_trip({.actuator = 1, .commanded_at = start_time});
   EXPECT_EQ(ledger.get_entries().at(1).expected_trip, std::nullopt);
   EXPECT_THAT(ledger.get_shed_feeders(), ElementsAre(1));
 }
@@ -361,9 +362,9 @@ TEST(ShedLedger, NoTripIsExpectedOfATargetThatAnEarlierTripHadOpened) {
 TEST(ShedLedger, ConfirmationThatArrivesAfterTheRecloseChangesNothing) {
   ShedLedger ledger;
   ledger.record_closed(7, start_time + 5s);
-  ledger.record_trip({.feeder = 7, .commanded_at = start_time});
+  ledger.record_trip({.actuator = 7, .commanded_at = start_time});
   EXPECT_THAT(ledger.get_shed_feeders(), IsEmpty());
-  ledger.record_trip({.feeder = 7, .commanded_at = start_time + 6s});
+  ledger.record_trip({.actuator = 7, .commanded_at = start_time + 6s});
   EXPECT_THAT(ledger.get_shed_feeders(), ElementsAre(7));
 }
 

@@ -460,7 +460,8 @@ TEST_F(Reports, ReportWithNoTableTakesTheVersionThatItsTripsName) {
   send_to_controllers(get_detector(event.id), EventNotice{event});
   for (FeederId feeder = 0; const Version version : {default_version, older}) {
     const TripRecord trip{feeder++, event.id, version};
-    send_to_controllers(get_substation(trip.feeder), Confirmation{{event}, {trip}, get_now()});
+    send_to_controllers(get_substation(trip.actuator.get_feeder()),
+                        Confirmation{{event}, {trip}, get_now()});
     run_for(300ms);
     EXPECT_EQ(get_history().find_event(event.id)->entry.table.version, version);
   }
@@ -502,7 +503,7 @@ TEST_F(Reports, LaterLossWithAnOldSequenceIsAnEventOfItsOwn) {
 TEST_F(Reports, DataOfAnotherNodeIsDroppedAndCounted) {
   const NodeId stranger{Role::substation, (get_substation(0).index + 1) % 60};
   const NodeId other_detector{Role::detector, get_detector({}).index ^ 2U};
-  send_to_controllers(stranger, Confirmation{{}, {{.feeder = 0}}});
+  send_to_controllers(stranger, Confirmation{{}, {{.actuator = 0}}});
   send_to_controllers(stranger, Telemetry{{{.point = {PointKind::feeder, 0}}}});
   send_to_controllers(other_detector, EventNotice{{{0, 1}, get_now()}});
   run_for(500ms);

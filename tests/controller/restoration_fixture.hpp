@@ -16,11 +16,12 @@ class Restorations : public ShedFixture {
 
   TripRecord trip_on_underfrequency(FeederId feeder) {
     open_feeder(feeder);
-    return {.feeder = feeder, .cause = TripCause::underfrequency, .commanded_at = get_now()};
+    return {.actuator = feeder, .cause = TripCause::underfrequency, .commanded_at = get_now()};
   }
 
   void send_confirmation(const TripRecord& trip) {
-    send_to_controllers(get_substation(trip.feeder), Confirmation{{}, {trip}, get_now()});
+    send_to_controllers(get_substation(trip.actuator.get_feeder()),
+                        Confirmation{{}, {trip}, get_now()});
   }
 
   void report_opening(FeederId feeder, OpeningCause cause, TimePoint opened_at,

@@ -18,8 +18,8 @@ class ShedFeeders : public ControllerCluster {
   }
 
   void open_and_confirm(const TripRecord& trip, std::vector<EventRecord> events = {}) {
-    ASSERT_TRUE(grid.set_feeder_closed(trip.feeder, false));
-    send_to_controllers(get_substation(trip.feeder),
+    ASSERT_TRUE(grid.set_feeder_closed(trip.actuator.get_feeder(), false));
+    send_to_controllers(get_substation(trip.actuator.get_feeder()),
                         Confirmation{std::move(events), {trip}, get_now()});
   }
 };
@@ -50,7 +50,7 @@ TEST_F(ShedFeeders, StayListedWhenTheQuorumReturnsBeforeTheirRecords) {
 TEST_F(ShedFeeders, IncludeAStagesTripWithoutAQuorumUntilItCloses) {
   set_quorum(false);
   open_and_confirm(
-      {.feeder = 0, .cause = TripCause::underfrequency, .commanded_at = get_now(), .load_mw = 5});
+      {.actuator = 0, .cause = TripCause::underfrequency, .commanded_at = get_now(), .load_mw = 5});
   run_for(3s);
   EXPECT_THAT(*get_view(0)->shed_feeders, ElementsAre(0));
   grid.set_feeder_closed(0, true);

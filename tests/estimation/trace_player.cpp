@@ -153,7 +153,7 @@ void TracePlayer::execute_command(std::istringstream& line) {
     line >> index >> word >> value >> cause;
     const auto commanded = shed_.commands.find(index);
     trips_[index] = {
-        .feeder = index,
+        .actuator = index,
         .cause = cause == "stage" ? TripCause::underfrequency : TripCause::table,
         .outcome = word == "tripped" ? TripOutcome::tripped : TripOutcome::breaker_failed,
         .commanded_at = commanded == shed_.commands.end() ? now_ : commanded->second.issued_at,

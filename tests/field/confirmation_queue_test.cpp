@@ -11,10 +11,10 @@ constexpr TimePoint start_time{10'000s};
 
 TEST(ConfirmationQueue, StepOfTheTimeMovesOnlyWhatThisRunDatedOnUnconfirmedTime) {
   ConfirmationQueue queue;
-  queue.restore_item({.trip = TripRecord{.feeder = 1, .commanded_at = start_time}}, start_time);
-  queue.add_trip({.feeder = 2, .commanded_at = start_time + 1h},
+  queue.restore_item({.trip = TripRecord{.actuator = 1, .commanded_at = start_time}}, start_time);
+  queue.add_trip({.actuator = 2, .commanded_at = start_time + 1h},
                  EventRecord{.detected_at = start_time + 1h, .clock_correction = 0us}, start_time);
-  queue.add_trip({.feeder = 3, .commanded_at = start_time}, EventRecord{{1, 1}, start_time},
+  queue.add_trip({.actuator = 3, .commanded_at = start_time}, EventRecord{{1, 1}, start_time},
                  start_time);
   queue.shift_times(-1h);
   std::vector<OutgoingMessage> messages;

@@ -28,8 +28,8 @@ class DefaultEngineTest : public SubstationTest {
     std::vector<FeederId> feeders;
     for (const BreakerCommand& command : std::exchange(node->get_actions().commands, {})) {
       EXPECT_EQ(command.cause, TripCause::local_default);
-      feeders.push_back(command.feeder);
-      report_feeder(command.feeder, event.id.is_test);
+      feeders.push_back(command.actuator.get_feeder());
+      report_feeder(command.actuator.get_feeder(), event.id.is_test);
     }
     return feeders;
   }

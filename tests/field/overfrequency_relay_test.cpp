@@ -26,7 +26,7 @@ class OverfrequencyRelayTest : public testing::Test {
   }
 
   void trip_feeder(FeederId feeder, TripCause cause = TripCause::table) {
-    breakers_.trip({.feeder = feeder, .cause = cause}, std::nullopt, now_, commands_);
+    breakers_.trip({.actuator = feeder, .cause = cause}, std::nullopt, now_, commands_);
     report_feeder(feeder, false);
   }
 
@@ -172,7 +172,7 @@ TEST_F(OverfrequencyRelayTest, ALateRetransmissionDoesNotInterruptARise) {
 TEST_F(OverfrequencyRelayTest, ClosesAnUnlistedFeederUnlessTheSettingsAreNewerThanItsTable) {
   substation_.feeders.clear();
   report_feeder(0, true);
-  breakers_.trip({.feeder = 0}, EventRecord{.table = {now_ - 1s, 5}}, now_, commands_);
+  breakers_.trip({.actuator = 0}, EventRecord{.table = {now_ - 1s, 5}}, now_, commands_);
   report_feeder(0, false);
   for (const Duration default_age : {0s, 2s}) {
     OverfrequencyRelay relay(breakers_, settings_, substation_);

@@ -86,8 +86,8 @@ class SubstationTest : public FieldFixture {
     std::vector<std::string> descriptions;
     for (const BreakerCommand& command : std::exchange(node->get_actions().commands, {})) {
       descriptions.push_back(command.action == BreakerAction::close
-                                 ? fmt::format("{} close", command.feeder)
-                                 : fmt::format("{} {} {} {}", command.feeder,
+                                 ? fmt::format("{} close", command.actuator.get_feeder())
+                                 : fmt::format("{} {} {} {}", command.actuator.get_feeder(),
                                                to_string(command.cause), command.version,
                                                command.event ? to_string(*command.event) : "none"));
     }

@@ -66,7 +66,7 @@ class CommandAcceptanceTest : public testing::Test {
   }
 
   TimePoint now = start_time;
-  const BreakerCommand trip{.feeder = 10, .expires_at = start_time + 1min};
+  const BreakerCommand trip{.actuator = 10, .expires_at = start_time + 1min};
   std::optional<StationLan> lan;
 
  private:

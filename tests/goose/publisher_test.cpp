@@ -23,7 +23,7 @@ std::vector<FeederId> list_commanded_feeders(const Pdu& pdu, const Publication& 
 }
 
 BreakerCommand make_trip(FeederId feeder, Duration life, bool is_test = false) {
-  return {.feeder = feeder, .event = EventId{1, 1, is_test}, .expires_at = start_time + life};
+  return {.actuator = feeder, .event = EventId{1, 1, is_test}, .expires_at = start_time + life};
 }
 
 class CommandPublisherTest : public testing::Test {

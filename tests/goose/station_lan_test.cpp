@@ -79,9 +79,9 @@ TEST_F(StationLanTest, ABackwardClockStepDoesNotPostponeAnExpiry) {
 TEST_F(StationLanTest, SendsAllCommandsInOneDatagramAndNeverAllocates) {
   send_measurement(1);
   const TimePoint expires_at = start_time + 400ms;
-  const std::array<BreakerCommand, 3> commands = {{{.feeder = 10, .expires_at = expires_at},
-                                                   {.feeder = 11, .expires_at = expires_at},
-                                                   {.feeder = 12, .expires_at = expires_at}}};
+  const std::array<BreakerCommand, 3> commands = {{{.actuator = 10, .expires_at = expires_at},
+                                                   {.actuator = 11, .expires_at = expires_at},
+                                                   {.actuator = 12, .expires_at = expires_at}}};
   const std::size_t initial_count = allocation_count;
   EXPECT_EQ(lan.receive(start_time).size(), 1);
   lan.publish(commands, start_time);
@@ -94,10 +94,10 @@ TEST_F(StationLanTest, SendsAllCommandsInOneDatagramAndNeverAllocates) {
 }
 
 TEST_F(StationLanTest, AnUnmappedCommandOrAFailedSendIsNoDelivery) {
-  const BreakerCommand trip{.feeder = 10, .expires_at = start_time + 400ms};
+  const BreakerCommand trip{.actuator = 10, .expires_at = start_time + 400ms};
   lan.publish({&trip, 1}, start_time);
   EXPECT_TRUE(lan.is_delivered(trip));
-  EXPECT_FALSE(lan.is_delivered({.feeder = 10, .event = EventId{1, 1, true}}));
+  EXPECT_FALSE(lan.is_delivered({.actuator = 10, .event = EventId{1, 1, true}}));
 
   UdpLink link = make_link(3, 2);
   link.destination = {};

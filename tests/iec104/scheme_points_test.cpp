@@ -70,7 +70,7 @@ class SchemePointsTest : public testing::Test {
   /// Of feeder 4. Returns the change that a master expects.
   Point store_trip(TimePoint commanded_at) {
     auto trips = *history->other_trips;
-    trips.push_back({.feeder = 4, .commanded_at = commanded_at});
+    trips.push_back({.actuator = 4, .commanded_at = commanded_at});
     history->other_trips = std::make_shared<std::vector<TripRecord>>(trips);
     return {feeder_address, true, Quality::good, commanded_at};
   }
@@ -156,15 +156,15 @@ TEST_F(SchemePointsTest, ASecondEventWhileThePointIsOnIsAnotherChange) {
 TEST_F(SchemePointsTest, AShedFeederHasTheTimeOfItsLatestRealTrip) {
   const auto add_event = [&](EventId id, Duration age) {
     StoredEvent event{{id}};
-    event.trips = {{{.feeder = 4, .commanded_at = start_time - age}},
-                   {{.feeder = 5, .commanded_at = start_time - age}}};
+    event.trips = {{{.actuator = 4, .commanded_at = start_time - age}},
+                   {{.actuator = 5, .commanded_at = start_time - age}}};
     history->insert_event(std::make_shared<StoredEvent>(event));
   };
   add_event({0, 1}, 60s);
   add_event({0, 2}, 3s);
   add_event({0, 1, true}, 1s);
   history->other_trips = std::make_shared<std::vector<TripRecord>>(
-      1, TripRecord{.feeder = 5, .commanded_at = start_time - 2s});
+      1, TripRecord{.actuator = 5, .commanded_at = start_time - 2s});
   *shed_feeders = {4, 5};
   EXPECT_EQ(find_point(1'000'004), (Point{1'000'004, true, Quality::good, start_time - 3s}));
   EXPECT_EQ(find_point(1'000'005).time, start_time - 2s);

@@ -169,6 +169,7 @@ TEST(Envelope, LargestMessagesFitOneDatagram) {
   event.remaining_kw = event.witness_kw = INT32_MIN;
   event.default_start = {UINT32_MAX, INT32_MIN, true};
   event.manual_shed_kw = UINT32_MAX;
+  event.commanded_by = event.id;
   EventRecord earlier = event;
   earlier.detected_at -= 10s;
   earlier.table = {time - 20s, table.version - 1, 1};
@@ -186,7 +187,7 @@ TEST(Envelope, LargestMessagesFitOneDatagram) {
   corrected.origin = {60'000, 255, Signature{}};
   corrected.clock_correction = time.time_since_epoch();
   const TripRecord trip{
-      UINT32_MAX,          event.id, table.version, {}, {}, time, 1.5F, EarlierPosition::closed,
+      UnitId{UINT32_MAX},  event.id, table.version, {}, {}, time, 1.5F, EarlierPosition::closed,
       TripEvidence::pickup};
   const PointSample sample{{PointKind::feeder, UINT32_MAX}, 1.5F, true, true, time};
   Heartbeat heartbeat{time, 1h, table, time, table};
@@ -216,18 +217,20 @@ TEST(Envelope, LargestMessagesFitOneDatagram) {
   auto fragments = split_into_fragments(image);
   for (const Message& message : std::vector<Message>{
            make_notice({table.version, UINT32_MAX, Bytes(max_bitmap_size, 255)}, 3),
-           make_notice({}, 11),
+           make_notice({}, 10),
            make_signed_notice({table.version, UINT32_MAX, Bytes(max_bitmap_size, 255)}, 1),
            make_signed_notice({}, 5),
            Confirmation{{Confirmation::max_event_count, corrected},
                         {Confirmation::max_trip_count, trip},
                         time},
-           Confirmation{
-               {},
-               {},
-               time,
-               {Selection{
-                   corrected, table.version, table, {Selection::max_feeder_count, {UINT32_MAX}}}}},
+           Confirmation{{},
+                        {},
+                        time,
+                        {Selection{corrected,
+                                   table.version,
+                                   table,
+                                   {Selection::max_feeder_count, {UINT32_MAX}},
+                                   {Selection::max_unit_count, {UnitId{UINT32_MAX}}}}}},
            Telemetry{{36, sample}}, PeerPacket{Bytes(PeerPacket::max_payload_size)},
            fragments[1000], heartbeat, substation_heartbeat, exemption_heartbeat,
            PowerReadings{

@@ -72,7 +72,7 @@ class ApiFixture : public OperatorService {
     StoredEvent event{{id, start_time + number * 1s}, id};
     for (FeederId feeder = 0; feeder < trip_count; ++feeder) {
       event.entry.feeders.push_back(feeder);
-      event.trips.push_back({{.feeder = feeder,
+      event.trips.push_back({{.actuator = feeder,
                               .event = id,
                               .commanded_at = event.record.detected_at + 40ms,
                               .load_mw = 1.234F}});

@@ -74,7 +74,7 @@ class LongRun {
     const EventPointer latest = state_.get_history().events.back();
     RecordTrips trips;
     for (const FeederId feeder : latest->entry.feeders) {
-      trips.trips.push_back({{.feeder = feeder,
+      trips.trips.push_back({{.actuator = feeder,
                               .event = latest->record.id,
                               .version = table_id.version,
                               .commanded_at = latest->record.detected_at,

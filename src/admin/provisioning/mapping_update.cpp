@@ -47,7 +47,7 @@ bool has_redundant_relays(const StationLanConfig& mapping, ContingencyId conting
 }
 
 /// An element's relays count as one point of the kind contingency.
-PointId get_point(const RelayMapping& relay) {
+PointId get_relay_point(const RelayMapping& relay) {
   return {PointKind::contingency, relay.contingency};
 }
 
@@ -55,7 +55,7 @@ void erase_points_if(StationLanConfig& mapping, const std::function<bool(PointId
   for (Subscription& block : mapping.subscriptions) {
     std::erase_if(block.points, [&](const PointMapping& item) { return is_erased(item.point); });
     std::erase_if(block.relays,
-                  [&](const RelayMapping& item) { return is_erased(get_point(item)); });
+                  [&](const RelayMapping& item) { return is_erased(get_relay_point(item)); });
   }
   std::erase_if(mapping.elements, [&](const ElementSettings& settings) {
     return is_erased({PointKind::contingency, settings.contingency});
@@ -73,7 +73,7 @@ std::set<std::pair<MemberIndex, PointId>> list_signals(const Subscription& block
   for (const RelayMapping& relay : block.relays) {
     for (const RelayInput input : all_relay_inputs) {
       if (const auto member = relay.members[input]) {
-        signals.emplace(*member, get_point(relay));
+        signals.emplace(*member, get_relay_point(relay));
       }
     }
   }
@@ -127,7 +127,7 @@ std::set<PointId> list_mapped_points(const StationLanConfig& mapping) {
   std::set<PointId> points;
   for (const Subscription& block : mapping.subscriptions) {
     std::ranges::transform(block.points, std::inserter(points, points.end()), &PointMapping::point);
-    std::ranges::transform(block.relays, std::inserter(points, points.end()), get_point);
+    std::ranges::transform(block.relays, std::inserter(points, points.end()), get_relay_point);
   }
   return points;
 }

@@ -78,8 +78,8 @@ std::vector<Alarm> review_episode(const ControllerContext& context,
       } else {
         has_default_makeup |= stored.trip.cause == TripCause::makeup;
       }
-      if (!std::ranges::binary_search(summary.tripped_feeders, stored.trip.feeder)) {
-        failed.insert(stored.trip.feeder);
+      if (!std::ranges::binary_search(summary.tripped_feeders, stored.trip.actuator.get_feeder())) {
+        failed.insert(stored.trip.actuator.get_feeder());
       }
     }
   }

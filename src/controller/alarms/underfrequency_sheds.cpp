@@ -28,7 +28,7 @@ std::vector<UnderfrequencyShed> list_underfrequency_sheds(const History& history
     }
     UnderfrequencyShed& shed = sheds[latest->second];
     shed.ended_at = trip.commanded_at;
-    shed.feeders.push_back(trip.feeder);
+    shed.feeders.push_back(trip.actuator.get_feeder());
     shed.load_mw += trip.load_mw;
   }
   return sheds;

@@ -32,7 +32,8 @@ std::string format_archive(const ExpiredRecords& records, const History& history
   const auto add_trip = [&](const StoredTrip& stored) {
     Json document = convert_trip(stored);
     document["feeder_name"] =
-        get_feeder_names(history, stored.trip.feeder, stored.trip.commanded_at).feeder;
+        get_feeder_names(history, stored.trip.actuator.get_feeder(), stored.trip.commanded_at)
+            .feeder;
     add_line("trip", std::move(document));
   };
   const ControllerView view = make_event_view(records.events, history);

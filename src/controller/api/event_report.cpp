@@ -206,7 +206,7 @@ Json convert_openings(const History& history, std::span<const EventPointer> epis
   std::map<TripCause, std::pair<std::vector<FeederId>, double>> by_cause;
   for (const TripRecord& trip : trips) {
     auto& [feeders, load_mw] = by_cause[trip.cause];
-    feeders.push_back(trip.feeder);
+    feeders.push_back(trip.actuator.get_feeder());
     load_mw += trip.load_mw;
   }
   for (auto& [cause, opened] : by_cause) {
@@ -241,7 +241,8 @@ std::string format_sequence_of_events(const History& history,
   std::vector<TargetTimeline> accompanying;
   if (const auto episode = history.find_episode(events.front().record.id); !episode.empty()) {
     for (const TripRecord& trip : list_accompanying_trips(history, episode)) {
-      accompanying.push_back({trip.feeder, TargetStatus::tripped, false, StoredTrip{trip}});
+      accompanying.push_back(
+          {trip.actuator.get_feeder(), TargetStatus::tripped, false, StoredTrip{trip}});
     }
   }
   const EventSummary& first_event = *std::ranges::min_element(

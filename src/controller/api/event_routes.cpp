@@ -132,9 +132,10 @@ Reply list_trips(Context& context, const Request& request) {
   std::set<SortKey> list_keys;
   const auto add_trip = [&](const StoredTrip& stored) {
     const TripRecord& trip = stored.trip;
-    if (!feeder || trip.feeder == *feeder) {
+    if (!feeder || trip.actuator.get_feeder() == *feeder) {
       const std::uint64_t contingency = trip.event ? trip.event->contingency + 1 : 0;
-      SortKey key = make_sort_key(trip.commanded_at, (contingency << 32 | trip.feeder) << 1);
+      SortKey key =
+          make_sort_key(trip.commanded_at, (contingency << 32 | trip.actuator.get_feeder()) << 1);
       // A slow breaker has a record of each outcome, with one time. The later one is listed first.
       key.identity += list_keys.insert(key).second ? 0 : 1;
       paginator.add_item(key, stored);
@@ -154,7 +155,8 @@ Reply list_trips(Context& context, const Request& request) {
   return paginator.make_page([&](const StoredTrip& stored) {
     Json document = convert_trip(stored);
     document["feeder_name"] =
-        get_feeder_names(history, stored.trip.feeder, stored.trip.commanded_at).feeder;
+        get_feeder_names(history, stored.trip.actuator.get_feeder(), stored.trip.commanded_at)
+            .feeder;
     return document;
   });
 }

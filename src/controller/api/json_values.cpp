@@ -73,7 +73,7 @@ Json convert_trip(const StoredTrip& stored) {
   constexpr std::array<std::string_view, 3> evidence_names = {"command", "pickup", "order"};
   const TripRecord& trip = stored.trip;
   return {
-      {"feeder", trip.feeder},
+      {"feeder", trip.actuator.get_feeder()},
       {"event_id", trip.event ? Json(to_string(*trip.event)) : Json()},
       {"version", trip.version},
       {"cause", to_string(trip.cause)},

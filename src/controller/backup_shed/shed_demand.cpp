@@ -19,7 +19,8 @@ constexpr std::size_t max_episode_count = 128;
 void add_confirmation(const TripRecord& trip, ShedDemand& demand) {
   // A substation on its local default opens feeders outside the entry.
   FeederCommand& command =
-      demand.commands.try_emplace(trip.feeder, FeederCommand{trip.commanded_at, no_deadline})
+      demand.commands
+          .try_emplace(trip.actuator.get_feeder(), FeederCommand{trip.commanded_at, no_deadline})
           .first->second;
   if (!command.has_outcome(TripOutcome::tripped)) {
     command.confirmation = trip;
@@ -67,7 +68,7 @@ void add_commands(const ControllerContext& context, ShedDemand& demand) {
            std::ranges::lower_bound(trips, demand.started_at - timing::trip_deadline, {},
                                     &TripRecord::commanded_at),
            trips.end())) {
-    const auto command = demand.commands.find(trip.feeder);
+    const auto command = demand.commands.find(trip.actuator.get_feeder());
     if (trip.cause == order_cause && command != demand.commands.end() &&
         trip.commanded_at >= command->second.issued_at - timing::trip_deadline &&
         trip.commanded_at <= command->second.expires_at) {

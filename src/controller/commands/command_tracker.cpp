@@ -31,12 +31,12 @@ auto view_recent_commands(const History& history) {
 std::set<FeederId> list_other_trips(const History& history, const ShedDemand& demand) {
   std::set<FeederId> feeders;
   const auto add_trip = [&](const TripRecord& trip) {
-    const auto command = demand.commands.find(trip.feeder);
+    const auto command = demand.commands.find(trip.actuator.get_feeder());
     if (command != demand.commands.end() && trip.cause != TripCause::manual &&
         trip.outcome == TripOutcome::tripped &&
         trip.commanded_at >= demand.started_at - timing::event_life &&
         trip.commanded_at <= command->second.expires_at) {
-      feeders.insert(trip.feeder);
+      feeders.insert(trip.actuator.get_feeder());
     }
   };
   for (const EventPointer& event : history.events | std::views::reverse) {

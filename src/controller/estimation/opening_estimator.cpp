@@ -23,7 +23,7 @@ void OpeningEstimator::record_trip(const TripRecord& trip, bool is_committed, Ti
   if ((trip.event && trip.event->is_test) || (!is_committed && !std::get<0>(get_rank(added)))) {
     return;
   }
-  KnownTrip& known = trips_.try_emplace(trip.feeder, added).first->second;
+  KnownTrip& known = trips_.try_emplace(trip.actuator.get_feeder(), added).first->second;
   if (get_rank(added) >= get_rank(known)) {
     known = added;
   }
@@ -72,13 +72,13 @@ CommandedShed OpeningEstimator::collect_standing_commands(
     standing.commands.emplace_hint(standing.commands.end(), feeder, command);
   }
   const auto add_uncommitted_trip = [&](const TripRecord& trip) {
-    const auto entry = ledger.find(trip.feeder);
+    const auto entry = ledger.find(trip.actuator.get_feeder());
     if (trip.outcome != TripOutcome::tripped ||
-        telemetry_.get_model().feeders[trip.feeder].is_retired ||
+        telemetry_.get_model().feeders[trip.actuator.get_feeder()].is_retired ||
         (entry != ledger.end() && trip.commanded_at <= entry->second.closed_at)) {
       return;
     }
-    FeederCommand& command = standing.commands[trip.feeder];
+    FeederCommand& command = standing.commands[trip.actuator.get_feeder()];
     if (trip.commanded_at >
         (command.confirmation ? command.expires_at : command.issued_at - timing::event_life)) {
       command = make_confirmed_command(trip);

@@ -64,7 +64,7 @@ std::vector<FeederPoints::Trip> FeederPoints::list_new_trips(const ControllerVie
   std::vector<Trip> trips;
   const auto add_stored_trip = [&](const TripRecord& trip) {
     if (trip.outcome == TripOutcome::tripped) {
-      trips.push_back({trip.commanded_at, trip.feeder, true});
+      trips.push_back({trip.commanded_at, trip.actuator.get_feeder(), true});
     }
   };
   if (view.history != history_) {

@@ -198,7 +198,7 @@ void ReplicatedState::add_trip_order(const TripOrder& order) {
   });
   orders_.trips.push_back(order);
   for (const FeederId feeder : order.event ? std::span<const FeederId>{} : order.feeders) {
-    ledger_.record_target({.feeder = feeder,
+    ledger_.record_target({.actuator = feeder,
                            .version = order.version,
                            .cause = order.cause,
                            .commanded_at = order.issued_at});

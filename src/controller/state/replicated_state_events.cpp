@@ -18,16 +18,17 @@ namespace {
 constexpr std::ptrdiff_t max_records_per_target = 4;
 
 auto get_trip_key(const TripRecord& trip) {
-  return std::tuple(trip.commanded_at, trip.feeder, trip.outcome);
+  return std::tuple(trip.commanded_at, trip.actuator.get_feeder(), trip.outcome);
 }
 
 auto find_feeder_trips(const std::vector<StoredTrip>& trips, FeederId feeder) {
-  return std::ranges::equal_range(trips, feeder, {},
-                                  [](const StoredTrip& stored) { return stored.trip.feeder; });
+  return std::ranges::equal_range(trips, feeder, {}, [](const StoredTrip& stored) {
+    return stored.trip.actuator.get_feeder();
+  });
 }
 
 bool is_redundant(const std::vector<StoredTrip>& trips, const StoredTrip& added) {
-  const auto records = find_feeder_trips(trips, added.trip.feeder);
+  const auto records = find_feeder_trips(trips, added.trip.actuator.get_feeder());
   const auto is_confirmed_opening = [](const StoredTrip& stored) {
     return !stored.is_inferred && stored.trip.outcome == TripOutcome::tripped;
   };
@@ -278,17 +279,19 @@ void ReplicatedState::store_event_trips(const EventId& event, std::span<StoredTr
   // A merge, since inserting each record would take time quadratic in the event's size.
   updated.trips.clear();
   updated.trips.reserve(known->trips.size() + trips.size());
-  std::ranges::stable_sort(trips, {}, [](const StoredTrip& stored) { return stored.trip.feeder; });
+  std::ranges::stable_sort(
+      trips, {}, [](const StoredTrip& stored) { return stored.trip.actuator.get_feeder(); });
   auto unmerged = known->trips.begin();
   for (const StoredTrip& added : trips) {
-    for (; unmerged != known->trips.end() && unmerged->trip.feeder <= added.trip.feeder;
+    for (; unmerged != known->trips.end() &&
+           unmerged->trip.actuator.get_feeder() <= added.trip.actuator.get_feeder();
          ++unmerged) {
       updated.trips.push_back(*unmerged);
     }
     if (is_redundant(updated.trips, added)) {
       continue;
     }
-    const auto records = find_feeder_trips(updated.trips, added.trip.feeder);
+    const auto records = find_feeder_trips(updated.trips, added.trip.actuator.get_feeder());
     const auto inferred = std::ranges::find_if(records, &StoredTrip::is_inferred);
     if (inferred != records.end() && added.trip.outcome == TripOutcome::tripped) {
       updated.trips[inferred - updated.trips.cbegin()] = added;

@@ -120,7 +120,7 @@ void ReplicatedState::store_openings(std::span<const NodeStatement> statements,
       stored.cause = trip->cause;
       ordered_trips.push_back({*trip});
       ledger_.record_trip(*trip);
-      ledger_.record_unproven(trip->feeder);
+      ledger_.record_unproven(trip->actuator.get_feeder());
     }
     updated->insert(
         std::ranges::upper_bound(*updated, get_opening_key(stored), {}, get_opening_key), stored);

@@ -17,7 +17,7 @@ void confirm_opening(ShedLedger::Entry& entry, TimePoint time) {
 }  // namespace
 
 void ShedLedger::record_target(const TripRecord& trip) {
-  Entry& entry = entries_[trip.feeder];
+  Entry& entry = entries_[trip.actuator.get_feeder()];
   const bool is_confirmed_open = entry.is_shed() && !entry.expected_trip;
   if (!is_confirmed_open && trip.commanded_at > std::max(entry.opened_at, entry.closed_at)) {
     entry.opened_at = trip.commanded_at;
@@ -27,7 +27,7 @@ void ShedLedger::record_target(const TripRecord& trip) {
 }
 
 void ShedLedger::record_trip(const TripRecord& trip) {
-  Entry& entry = entries_[trip.feeder];
+  Entry& entry = entries_[trip.actuator.get_feeder()];
   // The command can precede the event that selects the feeder, if it names an earlier event.
   // Any opening since the last close also means that the expected trip found the breaker open.
   if (trip.outcome == TripOutcome::tripped &&

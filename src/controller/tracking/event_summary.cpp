@@ -21,8 +21,9 @@ void add_stored_targets(std::span<const EventPointer> episode, const StoredEvent
     targets[feeder];
   }
   for (const StoredTrip& stored : event.trips) {
-    if (!std::ranges::binary_search(episode.back()->entry.feeders, stored.trip.feeder)) {
-      targets[stored.trip.feeder];
+    if (!std::ranges::binary_search(episode.back()->entry.feeders,
+                                    stored.trip.actuator.get_feeder())) {
+      targets[stored.trip.actuator.get_feeder()];
     }
   }
   const auto trips = collect_episode_trips(episode);
@@ -93,7 +94,7 @@ std::map<FeederId, StoredTrip> collect_episode_trips(std::span<const EventPointe
   std::map<FeederId, StoredTrip> trips;
   for (const EventPointer& event : episode) {
     for (const StoredTrip& stored : event->trips) {
-      StoredTrip& kept = trips.try_emplace(stored.trip.feeder, stored).first->second;
+      StoredTrip& kept = trips.try_emplace(stored.trip.actuator.get_feeder(), stored).first->second;
       if (stored.trip.outcome == TripOutcome::tripped &&
           (kept.is_inferred || kept.trip.outcome != TripOutcome::tripped)) {
         kept = stored;
@@ -152,7 +153,7 @@ EpisodeSummary summarize_episode(std::span<const EventPointer> episode) {
     summary.makeup_feeders = unite_feeders(summary.makeup_feeders, event->makeup_feeders);
     for (const StoredTrip& stored : event->trips) {
       if (stored.trip.outcome == TripOutcome::tripped) {
-        openings.emplace_back(stored.trip.feeder, stored.trip.load_mw);
+        openings.emplace_back(stored.trip.actuator.get_feeder(), stored.trip.load_mw);
       }
     }
   }

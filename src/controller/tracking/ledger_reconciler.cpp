@@ -53,7 +53,8 @@ std::map<EventId, std::vector<FeederId>> LedgerReconciler::list_unstored_targets
     }
     for (const auto& [feeder, progress] : tracked->targets) {
       const auto records = std::ranges::equal_range(
-          event->trips, feeder, {}, [](const StoredTrip& stored) { return stored.trip.feeder; });
+          event->trips, feeder, {},
+          [](const StoredTrip& stored) { return stored.trip.actuator.get_feeder(); });
       if (progress.status == TargetStatus::tripped &&
           !std::ranges::binary_search(event->open_targets, feeder) &&
           std::ranges::none_of(records, [](const StoredTrip& stored) {

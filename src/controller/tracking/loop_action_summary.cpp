@@ -12,9 +12,10 @@ std::map<FeederId, TripRecord> collect_action_trips(const History& history,
   for (auto trip = std::ranges::lower_bound(stored, order.issued_at - timing::trip_deadline, {},
                                             &TripRecord::commanded_at);
        trip != stored.end() && trip->commanded_at <= order.expires_at; ++trip) {
-    if (trip->cause == order.cause && std::ranges::binary_search(order.feeders, trip->feeder) &&
-        (trip->outcome == TripOutcome::tripped || !trips.contains(trip->feeder))) {
-      trips[trip->feeder] = *trip;
+    if (trip->cause == order.cause &&
+        std::ranges::binary_search(order.feeders, trip->actuator.get_feeder()) &&
+        (trip->outcome == TripOutcome::tripped || !trips.contains(trip->actuator.get_feeder()))) {
+      trips[trip->actuator.get_feeder()] = *trip;
     }
   }
   return trips;

@@ -57,23 +57,25 @@ void TargetTracker::add_confirmed_trip(const TripRecord& trip, TimePoint now) {
   if (event == events_.end()) {
     return;
   }
-  const auto [outcome, is_new] = event->second.outcomes.try_emplace(trip.feeder, trip.outcome);
+  const auto [outcome, is_new] =
+      event->second.outcomes.try_emplace(trip.actuator.get_feeder(), trip.outcome);
   if (!is_new && (outcome->second == trip.outcome || outcome->second == TripOutcome::tripped)) {
     return;
   }
   outcome->second = trip.outcome;
   if (trip.outcome == TripOutcome::tripped) {
     event->second.progress.confirmed_mw += trip.load_mw;
-    event->second.progress.command_times[trip.feeder] = trip.commanded_at;
+    event->second.progress.command_times[trip.actuator.get_feeder()] = trip.commanded_at;
     event->second.view.reset();
   }
   for (auto& [id, other] : events_) {
-    if (const auto target = other.pending.find(trip.feeder); target != other.pending.end()) {
+    if (const auto target = other.pending.find(trip.actuator.get_feeder());
+        target != other.pending.end()) {
       target->second.may_have_outcome = true;
     }
   }
   // A feeder is also reported under the event that its command names, target of it or not.
-  add_target(event->second, trip.feeder, {now, now});
+  add_target(event->second, trip.actuator.get_feeder(), {now, now});
 }
 
 void TargetTracker::add_relayed_trips(const TripRelay& relay) {

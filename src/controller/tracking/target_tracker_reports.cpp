@@ -48,7 +48,7 @@ TimePoint find_reclose_end(const History& history, TimePoint detected_at) {
 void TargetTracker::add_committed_trip(const TripRecord& trip, TimePoint now) {
   add_confirmed_trip(trip, now);
   if (trip.event && !events_.contains(*trip.event) && context_.consensus.is_caught_up) {
-    reports_.push_back({*trip.event, trip.feeder, to_status(trip.outcome)});
+    reports_.push_back({*trip.event, trip.actuator.get_feeder(), to_status(trip.outcome)});
     is_busy_ = true;
   }
 }

@@ -100,7 +100,7 @@ void EventBroadcaster::update_targets(Broadcast& broadcast, const EventLog& even
     return;
   }
   broadcast.target_prefix.assign(prefix.events.begin(), prefix.events.end());
-  const auto [targets, has_top_up] =
+  const auto [targets, has_top_up, units] =
       list_targets(events, prefix, *table->content, tables.make_table_finder());
   broadcast.bitmaps = encode_target_bitmaps(prefix.table.version, targets, max_bitmap_size);
   for (TargetBitmap& bitmap : broadcast.bitmaps) {

@@ -121,7 +121,7 @@ std::vector<OpeningTracker::State> BreakerBank::list_openings() const {
   std::ranges::transform(breakers_, states.begin(), [](const Breaker& breaker) {
     OpeningTracker::State state = breaker.opening.get_state();
     if (breaker.pickup_due_at) {
-      state.pending_trip = {.feeder = state.opening.feeder,
+      state.pending_trip = {.actuator = state.opening.feeder,
                             .cause = TripCause::underfrequency,
                             .commanded_at = *breaker.pickup_due_at,
                             .load_mw = breaker.load_mw,
@@ -250,7 +250,7 @@ void BreakerBank::discard_failed_trips(Breaker& breaker, TimePoint now) {
 
 void BreakerBank::trip(const BreakerCommand& command, const std::optional<EventRecord>& event,
                        TimePoint now, std::vector<BreakerCommand>& commands) {
-  Breaker& breaker = breakers_.at(get_index(command.feeder));
+  Breaker& breaker = breakers_.at(get_index(command.actuator.get_feeder()));
   const TimePoint closes_by = breaker.commanded_at + closing_timeout;
   const bool may_be_closing = !breaker.last_trip && now < closes_by;
   if (breaker.is_position_valid && !breaker.is_closed && !may_be_closing) {
@@ -268,8 +268,9 @@ void BreakerBank::trip(const BreakerCommand& command, const std::optional<EventR
   const bool follows_fault =
       command.cause == TripCause::table || command.cause == TripCause::local_default;
   breaker.last_trip = {
-      {command.feeder, command.event, command.version, command.cause, TripOutcome::tripped, now,
-       follows_fault ? breaker.pre_fault_mw : breaker.load_mw, get_position(command.feeder)},
+      {command.actuator, command.event, command.version, command.cause, TripOutcome::tripped, now,
+       follows_fault ? breaker.pre_fault_mw : breaker.load_mw,
+       get_position(command.actuator.get_feeder())},
       event};
   if (breaker.was_closed_at_trip) {
     std::erase_if(breaker.pending_trips, [](const PendingTrip& pending) {
@@ -290,7 +291,7 @@ void BreakerBank::trip(const BreakerCommand& command, const std::optional<EventR
 void BreakerBank::close(FeederId feeder, TimePoint now, std::vector<BreakerCommand>& commands) {
   Breaker& breaker = breakers_.at(get_index(feeder));
   commands.push_back(
-      {.feeder = feeder, .action = BreakerAction::close, .expires_at = now + timing::event_life});
+      {.actuator = feeder, .action = BreakerAction::close, .expires_at = now + timing::event_life});
   breaker.commanded_at = now;
   breaker.last_trip.reset();
   breaker.opening.record_close_command(now);

@@ -314,7 +314,8 @@ std::span<const FeederId> DefaultEngine::select_load(std::int64_t load_kw, std::
 }
 
 std::int32_t DefaultEngine::find_trip_kw(const TripRecord& trip) const {
-  const auto listed = std::ranges::find(substation_.feeders, trip.feeder, &DefaultFeeder::feeder);
+  const auto listed =
+      std::ranges::find(substation_.feeders, trip.actuator.get_feeder(), &DefaultFeeder::feeder);
   if (listed == substation_.feeders.end()) {
     return 0;
   }

@@ -73,7 +73,7 @@ bool FrequencyLoop::shed_deficit(const PointSample& frequency, TimePoint receive
     return false;
   }
   for (const FeederId feeder : local_default_.select_load(part_kw, carry_kw_)) {
-    context_.breakers.trip({.feeder = feeder,
+    context_.breakers.trip({.actuator = feeder,
                             .cause = TripCause::frequency_loop,
                             .expires_at = now + timing::event_life},
                            std::nullopt, now, context_.commands);

@@ -158,7 +158,7 @@ void SubstationNode::complete_heartbeat(Heartbeat& heartbeat) {
     tracker.discard_future_times(heartbeat.sent_at + opening_time_tolerance);
     // A trip reaches the ledger by its confirmation first, so that its event is known by then.
     const auto is_unacknowledged = [&](const ConfirmationQueue::Item& item) {
-      return item.trip && item.trip->feeder == feeder;
+      return item.trip && item.trip->actuator == feeder;
     };
     if (tracker.get_cause() != OpeningCause::none && !tracker.is_proof_suspended() &&
         std::ranges::none_of(confirmations_.get_items(), is_unacknowledged)) {
@@ -273,7 +273,7 @@ bool SubstationNode::may_trip_stage(FeederId feeder) const {
 void SubstationNode::trip_underfrequency_stages(TimePoint now) {
   for (const FeederId feeder : underfrequency_relay_.take_due_feeders(clock_.get_monotonic(now))) {
     if (may_trip_stage(feeder)) {
-      breakers_.trip({.feeder = feeder,
+      breakers_.trip({.actuator = feeder,
                       .cause = TripCause::underfrequency,
                       .expires_at = now + timing::event_life},
                      std::nullopt, now, actions_.commands);

@@ -105,7 +105,7 @@ bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool 
   if (is_surplus_step(event) && !std::exchange(live.is_done, true)) {
     local_default_.record_loss(event, now);
   }
-  if (live.is_done) {
+  if (live.is_done || event.commanded_by) {
     return false;
   }
   const EventPrefix prefix = context_.events.find_prefix(event);

@@ -16,7 +16,7 @@ void append_command_members(const std::optional<BreakerCommand>& command, bool i
 }
 
 std::optional<BreakerCommand> read_command_members(
-    FeederId feeder, std::span<const Member, members_per_command> members) {
+    ActuatorId actuator, std::span<const Member, members_per_command> members) {
   const auto* trip = std::get_if<bool>(&members[0]);
   const auto* close = std::get_if<bool>(&members[1]);
   const auto* quality = std::get_if<BitString>(&members[2]);
@@ -29,7 +29,7 @@ std::optional<BreakerCommand> read_command_members(
       !expires_at || *trip == *close) {
     return std::nullopt;
   }
-  BreakerCommand command{.feeder = feeder,
+  BreakerCommand command{.actuator = actuator,
                          .action = *trip ? BreakerAction::trip : BreakerAction::close,
                          .version = *version,
                          .cause = static_cast<TripCause>(*cause),

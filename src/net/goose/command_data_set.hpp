@@ -22,6 +22,6 @@ void append_command_members(const std::optional<BreakerCommand>& command, bool i
 
 /// The breaker's side. Returns nullopt if no command is asserted or a member has another type.
 std::optional<BreakerCommand> read_command_members(
-    FeederId feeder, std::span<const Member, members_per_command> members);
+    ActuatorId actuator, std::span<const Member, members_per_command> members);
 
 }  // namespace ras::goose

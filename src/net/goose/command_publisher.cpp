@@ -27,15 +27,15 @@ CommandPublisher::CommandPublisher(const Publication& publication, Duration min_
 
 bool CommandPublisher::accepts_command(const BreakerCommand& command) const {
   return is_test_ == (command.event && command.event->is_test) &&
-         std::ranges::count(feeders_, command.feeder) > 0;
+         std::ranges::count(feeders_, command.actuator.get_feeder()) > 0;
 }
 
 bool CommandPublisher::set_command(const BreakerCommand& command) {
   if (!accepts_command(command)) {
     return false;
   }
-  const auto index =
-      static_cast<std::size_t>(std::ranges::find(feeders_, command.feeder) - feeders_.begin());
+  const auto index = static_cast<std::size_t>(
+      std::ranges::find(feeders_, command.actuator.get_feeder()) - feeders_.begin());
   commands_[index] = command;
   is_unanswered_[index] = !is_test_;
   has_changed_ = true;
@@ -45,7 +45,8 @@ bool CommandPublisher::set_command(const BreakerCommand& command) {
 void CommandPublisher::observe_position(const PointSample& sample) {
   for (std::size_t index = 0; index < commands_.size(); ++index) {
     const auto& command = commands_[index];
-    if (command && sample.is_valid && sample.point == PointId{PointKind::feeder, command->feeder}) {
+    if (command && sample.is_valid &&
+        sample.point == PointId{PointKind::feeder, command->actuator.get_feeder()}) {
       is_unanswered_[index] = sample.is_closed != (command->action == BreakerAction::close);
     }
   }
@@ -56,8 +57,9 @@ bool CommandPublisher::has_command() const {
 }
 
 bool CommandPublisher::has_feeder_command(FeederId feeder) const {
-  return std::ranges::any_of(
-      commands_, [&](const auto& command) { return command && command->feeder == feeder; });
+  return std::ranges::any_of(commands_, [&](const auto& command) {
+    return command && command->actuator.get_feeder() == feeder;
+  });
 }
 
 TimePoint CommandPublisher::get_deadline() const {

@@ -178,7 +178,7 @@ void StationLan::publish(std::span<const BreakerCommand> commands, TimePoint now
 bool StationLan::is_delivered(const BreakerCommand& command) const {
   const auto is_mapped = [&](const auto& publisher) { return publisher.accepts_command(command); };
   const auto is_unconfirmed = [&](const goose::Subscriber& subscriber) {
-    return subscriber.has_point({PointKind::feeder, command.feeder}) &&
+    return subscriber.has_point({PointKind::feeder, command.actuator.get_feeder()}) &&
            (!subscriber.has_message() || subscriber.is_expired() ||
             subscriber.is_rejecting_commands());
   };

@@ -51,9 +51,14 @@ inline bool is_surplus_step(const EventRecord& event) {
   return get_step_kind(event) == StepKind::recovery;
 }
 
+/// Whether the record opens nothing: it is a surplus, or the loss of a unit that was commanded.
+inline bool adds_no_deficit(const EventRecord& event) {
+  return is_surplus_step(event) || event.commanded_by.has_value();
+}
+
 /// Whether a node of format level 0 would take the record for a whole loss.
 inline bool needs_balance_notice(const EventRecord& event) {
-  return get_step_kind(event) != StepKind::opening;
+  return get_step_kind(event) != StepKind::opening || event.commanded_by.has_value();
 }
 
 }  // namespace ras

@@ -39,6 +39,9 @@ EntryExtent EpisodeBalance::evaluate_events(const CommonSection& common,
 EntryExtent EpisodeBalance::append_events(const CommonSection& common,
                                           std::span<const EventRecord> events) {
   for (const EventRecord& event : events) {
+    if (event.commanded_by) {
+      continue;
+    }
     add_event(common, event);
     if (common.uses_running_maximum ? !is_surplus_step(event) : &event == &events.back()) {
       extent_ = extend_entry(common, extent_, members_, compute_balance(common));

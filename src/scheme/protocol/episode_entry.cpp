@@ -6,9 +6,9 @@ namespace ras {
 namespace {
 
 /// removed is in ascending order.
-void remove_feeders(std::vector<FeederId>& feeders, const std::vector<FeederId>& removed) {
-  std::erase_if(feeders,
-                [&](FeederId feeder) { return std::ranges::binary_search(removed, feeder); });
+template <typename Id>
+void remove_ids(std::vector<Id>& ids, const std::vector<Id>& removed) {
+  std::erase_if(ids, [&](Id id) { return std::ranges::binary_search(removed, id); });
 }
 
 }  // namespace
@@ -46,10 +46,38 @@ std::vector<FeederId> list_entry_feeders(const ArmingTable& table,
   return entry;
 }
 
-void TargetSelector::reserve_buffers(std::size_t event_count, std::size_t feeder_count) {
+UnitSet list_entry_units(const ArmingTable& table, std::span<const EventRecord> events) {
+  UnitSet entry;
+  TargetSelector().select_entry(table, events, entry);
+  return entry;
+}
+
+template <typename Id>
+void TargetSelector::Buffers<Id>::reserve(std::size_t count) {
+  for (auto* const buffer : {&earlier_entry, &earlier_targets, &targets}) {
+    buffer->reserve(count);
+  }
+}
+
+void TargetSelector::reserve_buffers(std::size_t event_count, std::size_t feeder_count,
+                                     std::size_t unit_count) {
   balance_.reserve_events(event_count);
-  for (auto* const buffer : {&zone_entry_, &earlier_entry_, &earlier_targets_, &targets_}) {
-    buffer->reserve(feeder_count);
+  zone_entry_.reserve(feeder_count);
+  feeders_.reserve(feeder_count);
+  units_.reserve(unit_count);
+}
+
+void TargetSelector::select_entry(const ArmingTable& table, std::span<const EventRecord> events,
+                                  UnitSet& entry) {
+  collect_entry(table, events, balance_.evaluate_events(table.common, events), entry);
+}
+
+void TargetSelector::collect_entry(const ArmingTable& table, std::span<const EventRecord> events,
+                                   const EntryExtent& extent, UnitSet& entry) const {
+  if (!events.empty() && events.back().id.is_test) {
+    select_test_units(table.common, events.back().id.contingency, entry);
+  } else {
+    select_units(table.common, balance_.get_members(), extent, entry);
   }
 }
 
@@ -88,36 +116,57 @@ bool TargetSelector::is_relief_in_doubt(const CommonSection& common,
   return is_near_budget(common, balance_.get_members(), extent, balance_.compute_balance(common));
 }
 
-void TargetSelector::select_added_feeders(const ArmingTable& table,
-                                          std::span<const EventRecord> events, std::size_t count,
-                                          std::vector<FeederId>& added) {
+template <typename Id>
+void TargetSelector::select_additions(const ArmingTable& table, std::span<const EventRecord> events,
+                                      std::size_t count, std::vector<Id>& earlier_entry,
+                                      std::vector<Id>& added) {
   const std::size_t earlier_count = std::max(events.size(), count) - count;
-  select_entry(table, events.first(earlier_count), earlier_entry_);
+  select_entry(table, events.first(earlier_count), earlier_entry);
   collect_entry(table, events, balance_.append_events(table.common, events.subspan(earlier_count)),
                 added);
-  remove_feeders(added, earlier_entry_);
+  remove_ids(added, earlier_entry);
+}
+
+template <typename Id>
+const std::vector<Id>& TargetSelector::select_targets(const EventLog& log,
+                                                      const EventPrefix& prefix,
+                                                      const ArmingTable& table,
+                                                      const TableFinder& find_table,
+                                                      Buffers<Id>& buffers) {
+  buffers.targets.clear();
+  if (const EventRecord& last = prefix.events.back();
+      (last.is_disarmed && !last.id.is_test) || adds_no_deficit(last)) {
+    return buffers.targets;
+  }
+  select_additions(table, prefix.events, 1, buffers.earlier_entry, buffers.targets);
+  if (buffers.targets.empty()) {
+    return buffers.targets;
+  }
+  visit_earlier_versions(log, prefix, [&](const EventPrefix& earlier, std::size_t count) {
+    if (const ArmingTable* const earlier_table = find_table(earlier.table)) {
+      select_additions(*earlier_table, earlier.events, count, buffers.earlier_entry,
+                       buffers.earlier_targets);
+      remove_ids(buffers.targets, buffers.earlier_targets);
+    }
+  });
+  return buffers.targets;
 }
 
 const std::vector<FeederId>& TargetSelector::select_targets(const EventLog& log,
                                                             const EventPrefix& prefix,
                                                             const ArmingTable& table,
                                                             const TableFinder& find_table) {
-  targets_.clear();
-  if (const EventRecord& last = prefix.events.back();
-      (last.is_disarmed && !last.id.is_test) || is_surplus_step(last)) {
-    return targets_;
+  return select_targets(log, prefix, table, find_table, feeders_);
+}
+
+const UnitSet& TargetSelector::select_unit_targets(const EventLog& log, const EventPrefix& prefix,
+                                                   const ArmingTable& table,
+                                                   const TableFinder& find_table) {
+  if (table.common.units.empty()) {
+    units_.targets.clear();
+    return units_.targets;
   }
-  select_added_feeders(table, prefix.events, 1, targets_);
-  if (targets_.empty()) {
-    return targets_;
-  }
-  visit_earlier_versions(log, prefix, [&](const EventPrefix& earlier, std::size_t count) {
-    if (const ArmingTable* const earlier_table = find_table(earlier.table)) {
-      select_added_feeders(*earlier_table, earlier.events, count, earlier_targets_);
-      remove_feeders(targets_, earlier_targets_);
-    }
-  });
-  return targets_;
+  return select_targets(log, prefix, table, find_table, units_);
 }
 
 }  // namespace ras

@@ -1,6 +1,6 @@
 #pragma once
 
-// The feeders that an event adds to the entry of the open events before it. One zone's section is
+// The actuators that an event adds to the entry of the open events before it. One zone's section is
 // enough to compute them. protocol/handover.hpp has the rest that a change of version can need.
 
 #include <utility>
@@ -23,6 +23,9 @@ double estimate_lost_supply_kw(const ContingencyRule& rule, const EventRecord& e
 std::vector<FeederId> list_entry_feeders(const ArmingTable& table,
                                          std::span<const EventRecord> events);
 
+/// The units of that entry.
+UnitSet list_entry_units(const ArmingTable& table, std::span<const EventRecord> events);
+
 /// Returns nullptr if the node does not hold the table.
 using TableFinder = std::function<const ArmingTable*(const TableId&)>;
 
@@ -43,33 +46,54 @@ void visit_earlier_versions(const EventLog& log, const EventPrefix& prefix, cons
 
 class TargetSelector {
  public:
-  /// Lets select_targets run without allocating, for up to so many events and armed feeders.
-  void reserve_buffers(std::size_t event_count, std::size_t feeder_count);
+  /// Lets the selections run without allocating, for up to so many events and armed actuators.
+  void reserve_buffers(std::size_t event_count, std::size_t feeder_count,
+                       std::size_t unit_count = 0);
   /// What the last event adds to the entry, less what an open event has added on an earlier
   /// version. table is the content of prefix.table. The result is in ascending order, and is valid
   /// until the next call.
   const std::vector<FeederId>& select_targets(const EventLog& log, const EventPrefix& prefix,
                                               const ArmingTable& table,
                                               const TableFinder& find_table);
-  /// Replaces entry with the result of list_entry_feeders.
+  /// The same for units. They have no top-up.
+  const UnitSet& select_unit_targets(const EventLog& log, const EventPrefix& prefix,
+                                     const ArmingTable& table, const TableFinder& find_table);
+  /// Replaces entry with the result of list_entry_feeders or list_entry_units.
   void select_entry(const ArmingTable& table, std::span<const EventRecord> events,
                     std::vector<FeederId>& entry);
+  void select_entry(const ArmingTable& table, std::span<const EventRecord> events, UnitSet& entry);
   /// Whether the last event is a line whose relief an earlier event in flight could withhold.
   bool is_relief_in_doubt(const CommonSection& common, std::span<const EventRecord> events);
 
  private:
+  /// Id is FeederId or UnitId.
+  template <typename Id>
+  struct Buffers {
+    std::vector<Id> earlier_entry;
+    std::vector<Id> earlier_targets;
+    std::vector<Id> targets;
+
+    void reserve(std::size_t count);
+  };
+
   /// balance_ has evaluated the events, with the result extent.
   void collect_entry(const ArmingTable& table, std::span<const EventRecord> events,
                      const EntryExtent& extent, std::vector<FeederId>& entry);
+  void collect_entry(const ArmingTable& table, std::span<const EventRecord> events,
+                     const EntryExtent& extent, UnitSet& entry) const;
   /// Replaces added with what the last count of the events add to their entry.
-  void select_added_feeders(const ArmingTable& table, std::span<const EventRecord> events,
-                            std::size_t count, std::vector<FeederId>& added);
+  template <typename Id>
+  void select_additions(const ArmingTable& table, std::span<const EventRecord> events,
+                        std::size_t count, std::vector<Id>& earlier_entry, std::vector<Id>& added);
+  template <typename Id>
+  const std::vector<Id>& select_targets(const EventLog& log, const EventPrefix& prefix,
+                                        const ArmingTable& table, const TableFinder& find_table,
+                                        Buffers<Id>& buffers);
 
   EpisodeBalance balance_;
   std::vector<FeederId> zone_entry_;
-  std::vector<FeederId> earlier_entry_;
-  std::vector<FeederId> earlier_targets_;
-  std::vector<FeederId> targets_;
+  Buffers<FeederId> feeders_;
+  Buffers<UnitId> units_;
 };
 
 }  // namespace ras

@@ -268,20 +268,21 @@ TopUpSource find_top_up_source(const EventLog& log, const EventPrefix& prefix,
 
 EventTargets list_targets(const EventLog& log, const EventPrefix& prefix, const ArmingTable& table,
                           const TableFinder& find_table) {
-  const std::vector<FeederId> added =
-      TargetSelector().select_targets(log, prefix, table, find_table);
+  TargetSelector selector;
+  const std::vector<FeederId>& added = selector.select_targets(log, prefix, table, find_table);
+  const UnitSet& units = selector.select_unit_targets(log, prefix, table, find_table);
   bool has_handover = false;
   visit_earlier_versions(log, prefix, [&](const EventPrefix& earlier, std::size_t /*count*/) {
     has_handover |= find_table(earlier.table) != nullptr;
   });
   const EventRecord& last = prefix.events.back();
-  if (!has_handover || last.is_disarmed || is_surplus_step(last) ||
+  if (!has_handover || last.is_disarmed || adds_no_deficit(last) ||
       get_contingency_state(table.common, last.id.contingency) != ContingencyState::armed) {
-    return {added};
+    return {added, false, units};
   }
   std::vector<FeederId> feeders = list_handover_targets(log, prefix, table, find_table);
   const bool has_top_up = !std::ranges::includes(added, feeders);
-  return {std::move(feeders), has_top_up};
+  return {std::move(feeders), has_top_up, units};
 }
 
 std::vector<FeederId> list_next_top_up(EventLog log, TimePoint time, const TableId& table,

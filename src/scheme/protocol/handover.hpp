@@ -25,8 +25,9 @@ namespace ras {
 struct EventTargets {
   /// In ascending order.
   std::vector<FeederId> feeders;
-  /// Whether TargetSelector lacks some of them.
+  /// Whether TargetSelector lacks some of the feeders.
   bool has_top_up = false;
+  UnitSet units;
 };
 
 enum class TopUpSource : std::uint8_t {

@@ -99,13 +99,16 @@ struct EventRecord {
   std::optional<DefaultStart> default_start;
   /// The load of the manual sheds that were ordered since the snapshot of the event's table.
   std::uint32_t manual_shed_kw = 0;
+  /// The element is a unit that the scheme has tripped for this earlier event, which has counted
+  /// the loss. The record then adds nothing to any entry.
+  std::optional<EventId> commanded_by;
   /// Not stored or compared, and sent only beside the records of a notice or a LossHistory. Absent
   /// in a record that was sent under KeyScheme::shared.
   std::optional<ReportOrigin> origin;
 
   RAS_FIELDS(id, detected_at, table, stored_episode_start, hold, removed_field,
              stored_standing_contingencies, power_kw, max_clock_lead, is_disarmed, clock_correction,
-             remaining_kw, witness_kw, default_start, manual_shed_kw)
+             remaining_kw, witness_kw, default_start, manual_shed_kw, commanded_by)
   bool operator==(const EventRecord& other) const { return tie_fields() == other.tie_fields(); }
 };
 
@@ -162,21 +165,21 @@ enum class TripEvidence : std::uint8_t {
 struct TripRecord {
   static constexpr std::size_t min_field_count = 7;
 
-  FeederId feeder = 0;
+  ActuatorId actuator;
   /// Absent for an under-frequency or manual trip.
   std::optional<EventId> event;
   Version version = default_version;
   TripCause cause = TripCause::table;
   TripOutcome outcome = TripOutcome::tripped;
   TimePoint commanded_at{};
-  /// The feeder's last measurement before the command.
+  /// The last measurement before the command: a feeder's load, or a unit's output.
   float load_mw = 0;
   EarlierPosition earlier_position = EarlierPosition::unknown;
   TripEvidence evidence = TripEvidence::command;
 
   bool operator==(const TripRecord&) const = default;
-  RAS_FIELDS(feeder, event, version, cause, outcome, commanded_at, load_mw, earlier_position,
-             evidence)
+  RAS_FIELDS(actuator.index, event, version, cause, outcome, commanded_at, load_mw,
+             earlier_position, evidence, actuator.kind)
 };
 
 struct SelectedFeeder {
@@ -187,9 +190,18 @@ struct SelectedFeeder {
   RAS_FIELDS(feeder, earlier_position)
 };
 
+struct SelectedUnit {
+  UnitId unit{};
+  EarlierPosition earlier_position = EarlierPosition::unknown;
+
+  bool operator==(const SelectedUnit&) const = default;
+  RAS_FIELDS(unit, earlier_position)
+};
+
 /// What a substation has selected for an event, which can be nothing.
 struct Selection {
   static constexpr std::size_t max_feeder_count = 64;
+  static constexpr std::size_t max_unit_count = 32;
 
   /// The one on which it acted.
   EventRecord report;
@@ -197,9 +209,10 @@ struct Selection {
   /// The local default that it held, if version is default_version.
   TableId default_table;
   std::vector<SelectedFeeder> feeders;
+  std::vector<SelectedUnit> units;
 
   bool operator==(const Selection&) const = default;
-  RAS_FIELDS(report, version, default_table, feeders)
+  RAS_FIELDS(report, version, default_table, feeders, units)
 };
 
 /// A breaker has opened, and its substation knows of no command.
@@ -227,7 +240,7 @@ using Statement = std::variant<EventRecord, Selection, UncommandedOpening>;
 struct Confirmation {
   /// These two keep it and its Acknowledgement within one datagram.
   static constexpr std::size_t max_event_count = 4;
-  static constexpr std::size_t max_trip_count = 16;
+  static constexpr std::size_t max_trip_count = 15;
 
   std::vector<EventRecord> events;
   std::vector<TripRecord> trips;
@@ -281,6 +294,17 @@ struct OrderCertificate {
   RAS_FIELDS(omitted_items, expires_at, leaf_index, proof, signatures)
 };
 
+/// The monitored elements that an order's units open. Their detectors get the order too, and then
+/// set EventRecord::commanded_by.
+struct CommandedLosses {
+  /// The event that the order relieves.
+  EventId event;
+  std::vector<ContingencyId> contingencies;
+
+  bool operator==(const CommandedLosses&) const = default;
+  RAS_FIELDS(event, contingencies)
+};
+
 /// Controller to one substation: a committed make-up, manual shed or restoration. Idempotent, and
 /// repeated until telemetry or a confirmation shows the result, or it expires. A close order with
 /// no feeder withdraws the close orders that expire no later than it does.
@@ -289,6 +313,8 @@ struct BreakerOrder {
   /// With a certificate, so many fit in a datagram.
   static constexpr std::size_t max_trip_feeder_count = 40;
   static constexpr std::size_t max_close_feeder_count = 20;
+  /// In an order with no feeder.
+  static constexpr std::size_t max_unit_count = 16;
 
   BreakerAction action = BreakerAction::trip;
   TripCause cause = TripCause::makeup;
@@ -313,11 +339,15 @@ struct BreakerOrder {
   std::optional<TimePoint> latest_loss_at;
   /// Close only, parallel to feeders or empty: the opening that an operator has confirmed, if any.
   std::vector<OpeningId> confirmed_ids;
-  /// Required under KeyScheme::individual, unless the order has no feeder.
+  /// Required under KeyScheme::individual, unless the order is a withdrawal.
   std::optional<OrderCertificate> certificate;
+  /// Trip only, from format level 1. A sender cannot narrow it, and a substation with no live table
+  /// ignores it.
+  UnitSet units;
+  std::optional<CommandedLosses> commanded_losses;
 
   RAS_FIELDS(action, cause, feeders, issued_at, expires_at, event, version, table, min_frequency_hz,
-             opened_at, latest_loss_at, confirmed_ids, certificate)
+             opened_at, latest_loss_at, confirmed_ids, certificate, units, commanded_losses)
 };
 
 /// Controller to both detectors of a contingency: emit this test event at detected_at.
@@ -568,7 +598,7 @@ struct LossHistory {
   /// The most records in the answer to one LossCount.
   static constexpr std::size_t max_size = 20;
   /// So many records with every field and a signature fit in a datagram.
-  static constexpr std::size_t max_full_size = 6;
+  static constexpr std::size_t max_full_size = 5;
 
   std::vector<EventRecord> events;
   std::optional<StackRange> removed_shares;

@@ -136,7 +136,13 @@ class ActiveSet {
 
   bool exceeds_generation_cap() const { return has_units_ && select_units().exceeds_cap(); }
 
-  UnitSet collect_units() const { return select_units().list_units(); }
+  void list_units(UnitSet& units) const { select_units().list_units(units); }
+
+  UnitSet collect_units() const {
+    UnitSet units;
+    list_units(units);
+    return units;
+  }
 
   void select_feeders(const ZoneSection& zone, std::uint64_t balance_level,
                       std::vector<FeederId>& out) const {
@@ -506,6 +512,15 @@ UnitSet get_unit_entry(const CommonSection& common, std::span<const ContingencyI
 
 UnitSet get_test_units(const CommonSection& common, ContingencyId contingency) {
   return ActiveSet(common, {&contingency, 1}, true).collect_units();
+}
+
+void select_units(const CommonSection& common, std::span<const ContingencyId> contingencies,
+                  const EntryExtent& extent, UnitSet& out) {
+  ActiveSet(common, contingencies.first(extent.relieved_count), false).list_units(out);
+}
+
+void select_test_units(const CommonSection& common, ContingencyId contingency, UnitSet& out) {
+  ActiveSet(common, {&contingency, 1}, true).list_units(out);
 }
 
 bool has_withheld_units(const CommonSection& common, std::span<const ContingencyId> contingencies) {

@@ -90,6 +90,10 @@ std::vector<FeederId> get_test_entry(const ArmingTable& table, ContingencyId con
 /// contingencies.
 UnitSet get_unit_entry(const CommonSection& common, std::span<const ContingencyId> contingencies);
 UnitSet get_test_units(const CommonSection& common, ContingencyId contingency);
+/// These two replace out, and allocate nothing if its capacity is at least common.units.size().
+void select_units(const CommonSection& common, std::span<const ContingencyId> contingencies,
+                  const EntryExtent& extent, UnitSet& out);
+void select_test_units(const CommonSection& common, ContingencyId contingency, UnitSet& out);
 /// Whether the storm budget or the cap on generation keeps a unit out of the entry.
 bool has_withheld_units(const CommonSection& common, std::span<const ContingencyId> contingencies);
 

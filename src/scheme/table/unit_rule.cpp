@@ -106,11 +106,10 @@ void UnitSelection::add_own_loss(ContingencyId id) {
   }
 }
 
-UnitSet UnitSelection::list_units() const {
-  UnitSet units;
+void UnitSelection::list_units(UnitSet& units) const {
+  units.clear();
   visit_selected_units(
       [&](std::size_t index, bool /*is_lost*/) { units.push_back(common_.units[index].unit); });
-  return units;
 }
 
 std::int64_t UnitSelection::compute_assured_supply() const {

@@ -45,7 +45,8 @@ class UnitSelection {
     });
   }
 
-  UnitSet list_units() const;
+  /// Replaces units with the selection.
+  void list_units(UnitSet& units) const;
   bool exceeds_cap() const { return output_kw_ > common_.max_generation_trip_kw; }
   /// Whether two of the events trip or lose the same unit.
   bool has_shared_unit() const { return has_shared_unit_; }

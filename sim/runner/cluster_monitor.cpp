@@ -21,7 +21,10 @@ void ClusterMonitor::add_output(std::string_view text, TimePoint now) {
       line = {{"text", rest.substr(0, end)}};
     }
     rest.remove_prefix(end + 1);
-    line["time_us"] = to_microseconds(now);
+    const auto monotonic = line.find("monotonic_us");
+    line["time_us"] = to_microseconds(
+        monotonic == line.end() ? now
+                                : monotonic_origin_ + Duration(monotonic->get<std::int64_t>()));
     log_.add_record(line);
     const auto node = parse_node_id(line.value("node", ""));
     if (node && !line.contains("truncated")) {
@@ -43,7 +46,7 @@ void ClusterMonitor::handle_line(const json& line, NodeId node, TimePoint now) {
   } else if (event == "alarm") {
     handle_alarm(line, node);
   } else if (event == "version_stored") {
-    versions_.add_record({{"time_us", to_microseconds(now)},
+    versions_.add_record({{"time_us", line.at("time_us")},
                           {"controller", node.index},
                           {"version", line.at("version")},
                           {"digest", line.at("digest")}});
@@ -61,6 +64,7 @@ void ClusterMonitor::handle_line(const json& line, NodeId node, TimePoint now) {
 
 void ClusterMonitor::handle_alarm(json record, NodeId node) {
   record.erase("event");
+  record.erase("monotonic_us");
   if (is_recording_alarms_) {
     alarms_.add_record(record);
   }

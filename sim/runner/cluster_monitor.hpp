@@ -46,6 +46,8 @@ class ClusterMonitor {
   void handle_alarm(nlohmann::json record, NodeId node);
 
   Handlers handlers_;
+  /// A line is dated by its node's monotonic clock, which no step skews, and not by its receipt.
+  TimePoint monotonic_origin_ = read_wall_clock() - read_monotonic_clock();
   RecordFile log_;
   RecordFile alarms_;
   RecordFile versions_;

@@ -22,7 +22,7 @@ struct Log::Output {
   Output(std::string name, int output_descriptor)
       : node_name(std::move(name)), descriptor(output_descriptor) {}
 
-  void emit_line(const std::string& event, nlohmann::json fields);
+  void emit_line(const std::string& event, nlohmann::json fields, Duration monotonic);
 
   std::string node_name;
   int descriptor;
@@ -50,25 +50,31 @@ void Log::write(std::string_view event) {
 }
 
 void Log::write(std::string_view event, nlohmann::json fields) {
+  submit_line(event, std::move(fields), read_monotonic_clock());
+}
+
+void Log::submit_line(std::string_view event, nlohmann::json fields, Duration monotonic) {
   if (!output_->worker.try_submit(
-          [output = output_.get(), name = std::string(event),
-           fields = std::move(fields)]() mutable { output->emit_line(name, std::move(fields)); })) {
+          [output = output_.get(), name = std::string(event), fields = std::move(fields),
+           monotonic]() mutable { output->emit_line(name, std::move(fields), monotonic); })) {
     ++output_->dropped_line_count;
   }
 }
 
-void Log::write_alarm(std::string_view alarm, bool is_active, std::string_view detail) {
+void Log::write_alarm(std::string_view alarm, bool is_active, std::string_view detail,
+                      Duration monotonic) {
   constexpr std::size_t max_detail_size = 600;
   nlohmann::json fields = {{"alarm", alarm}, {"active", is_active}};
   if (!detail.empty()) {
     // JSON escapes take up to 6 bytes a character, so the alarm itself is never truncated.
     fields["detail"] = detail.substr(0, max_detail_size);
   }
-  write("alarm", std::move(fields));
+  submit_line("alarm", std::move(fields), monotonic);
 }
 
-void Log::Output::emit_line(const std::string& event, nlohmann::json fields) {
-  nlohmann::json header = {{"node", node_name}, {"event", event}};
+void Log::Output::emit_line(const std::string& event, nlohmann::json fields, Duration monotonic) {
+  nlohmann::json header = {
+      {"node", node_name}, {"event", event}, {"monotonic_us", monotonic.count()}};
   const std::uint64_t dropped_count = dropped_line_count.exchange(0);
   if (dropped_count > 0) {
     header["dropped_line_count"] = dropped_count;

@@ -152,7 +152,9 @@ def check_run_down_and_return(records):
     (start,) = records.find_records("steps", action="run_down")
     first, last, recovery = records.find_records("detections")[:3]
     assert first["time_us"] - start["time_us"] > 350_000, "a fifth of the power has gone by then"
-    assert 0 < first["remaining_mw"] == last["power_mw"] and "remaining_mw" not in last
+    # Either detector can be the first with a step, and each cuts the fall at its own scan.
+    assert 0 < first["remaining_mw"] < first["power_mw"]
+    assert 0 < last["power_mw"] < first["power_mw"] and "remaining_mw" not in last
     assert recovery["remaining_mw"] > recovery["power_mw"] == 0
     shed_mw = sum(trip["load_mw"] for trip in records.find_records("breakers", operated=True))
     for episode in records.find_records("episodes"):
@@ -240,6 +242,12 @@ def test_scenario(name, tmp_path):
 @pytest.mark.parametrize("name", filter(can_be_simulated, NAMES))
 def test_scenario_in_virtual_time(name, tmp_path):
     check_scenario(name, simulate_small_scenario(tmp_path, load_scenario(name)))
+
+
+def test_steps_of_a_run_down_add_up_if_the_detectors_scan_together(tmp_path):
+    scenario = load_scenario("disturbances/run_down_and_return")
+    first, last = simulate_small_scenario(tmp_path, scenario).find_records("detections")[:2]
+    assert first["remaining_mw"] == last["power_mw"]
 
 
 @pytest.mark.skipif("RAS_GRID_DIRECTORY" not in os.environ, reason="RAS_GRID_DIRECTORY is unset")

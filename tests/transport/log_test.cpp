@@ -39,14 +39,17 @@ std::vector<nlohmann::json> capture_lines(const std::function<void(Log&)>& write
 }
 
 TEST(Log, EachLineNamesTheNodeAndFitsInOneWrite) {
-  const auto lines = capture_lines([](Log& log) {
-    log.write_alarm("degraded", true);
+  const Duration start = read_monotonic_clock();
+  auto lines = capture_lines([](Log& log) {
+    log.write_alarm("degraded", true, {}, 7us);
     log.write("counters", {{"text", std::string(5000, 'x')}});
     log.write_alarm("disk_failure", true, std::string(5000, '\x01') + "\xff");
   });
   ASSERT_EQ(lines.size(), 3);
   EXPECT_EQ(lines[0], R"({"node":"substation:17","event":"alarm","alarm":"degraded",
-                          "active":true})"_json);
+                          "active":true,"monotonic_us":7})"_json);
+  EXPECT_GE(lines[1].at("monotonic_us"), start.count());
+  lines[1].erase("monotonic_us");
   EXPECT_EQ(lines[1], R"({"node":"substation:17","event":"counters","truncated":true})"_json);
   EXPECT_EQ(lines[2]["alarm"], "disk_failure");
 }

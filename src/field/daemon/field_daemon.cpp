@@ -297,8 +297,10 @@ void FieldDaemon::send_path_probes(Duration monotonic) {
 void FieldDaemon::execute_actions() {
   deadline_.reset();
   FieldActions& actions = node_.get_actions();
+  // An alarm is dated before the commands that raise it, however long they take.
+  const Duration monotonic = read_monotonic_clock();
   if (!actions.commands.empty()) {
-    station_lan_.publish(actions.commands, node_.get_time(read_monotonic_clock()));
+    station_lan_.publish(actions.commands, node_.get_time(monotonic));
   }
   for (const BreakerCommand& command : actions.commands) {
     if (command.event && command.event->is_test && !station_lan_.is_delivered(command)) {
@@ -315,8 +317,8 @@ void FieldDaemon::execute_actions() {
     submit_decoding(std::move(decoding));
   }
   for (const AlarmChange& change : actions.alarms) {
-    log_.write_alarm(field_alarm_names.at(static_cast<std::size_t>(change.alarm)),
-                     change.is_active);
+    log_.write_alarm(field_alarm_names.at(static_cast<std::size_t>(change.alarm)), change.is_active,
+                     {}, monotonic);
   }
   for (const EventId& event : actions.losses) {
     log_.write("loss", {{"event_id", to_string(event)}});

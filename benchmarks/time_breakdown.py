@@ -34,10 +34,18 @@ Record = dict[str, Any]
 
 def read_thread_usage(thread: Path) -> dict[str, float]:
     """Return seconds since the thread's start, and the number of times that it was scheduled."""
-    running_ns, queued_ns, slice_count = map(int, (thread / "schedstat").read_text().split())
+    _, queued_ns, slice_count = map(int, (thread / "schedstat").read_text().split())
     fields = (thread / "stat").read_text().rpartition(")")[2].split()
     ticks = {name: int(fields[index]) * TICK_S for name, index in TICK_FIELDS.items()}
-    return ticks | {"running": running_ns / 1e9, "queued": queued_ns / 1e9, "slices": slice_count}
+    return ticks | {"queued": queued_ns / 1e9, "slices": slice_count}
+
+
+def read_threads(process: Path) -> dict[str, dict[str, float]]:
+    threads = {}
+    for thread in (process / "task").iterdir():
+        with suppress(OSError):
+            threads[thread.name] = read_thread_usage(thread)
+    return threads
 
 
 def read_child_usage(parent_id: int) -> dict[Path, Record]:
@@ -50,7 +58,8 @@ def read_child_usage(parent_id: int) -> dict[Path, Record]:
                     "role": read_role(process),
                     "time_s": time.monotonic(),
                     "resident_kib": read_resident_kib(process),
-                    "threads": {t.name: read_thread_usage(t) for t in (process / "task").iterdir()},
+                    "totals": read_thread_usage(process),
+                    "threads": read_threads(process),
                 }
     return children
 
@@ -68,6 +77,10 @@ def print_usage(parent_id: int) -> None:
         role = after["role"]
         rates[role]["processes"] += 1
         resident_kib[role] = max(resident_kib[role], after["resident_kib"])
+        # The process's own totals include the threads that have exited.
+        for name in ("user", "kernel"):
+            change = after["totals"][name] - before["totals"][name]
+            rates[role][f"total_{name}"] += change / (after["time_s"] - before["time_s"])
         for thread, usage in after["threads"].items():
             for name, value in usage.items():
                 change = value - before["threads"].get(thread, {}).get(name, 0)
@@ -77,9 +90,10 @@ def print_usage(parent_id: int) -> None:
     )
     print("| wake-ups a second | largest MB |\n" + "| --- " * 8 + "|")
     for role, rate in sorted(rates.items()):
-        kernel_share = rate["kernel"] / max(rate["kernel"] + rate["user"], TICK_S)
+        core_count = rate["total_user"] + rate["total_kernel"]
+        kernel_share = rate["total_kernel"] / max(core_count, TICK_S)
         print(
-            f"| {role} | {rate['processes']:.0f} | {rate['running']:.2f} | {kernel_share:.0%} "
+            f"| {role} | {rate['processes']:.0f} | {core_count:.2f} | {kernel_share:.0%} "
             f"| {rate['queued']:.2f} | {rate['disk']:.2f} | {rate['slices']:,.0f} "
             f"| {resident_kib[role] / 1024:.0f} |"
         )

@@ -1,6 +1,45 @@
 # Where the time goes at the target size
 
-## Question
+## Question and method
 
 At the target size, which phase misses its limit, and is it short of processor time, held up by a few nodes, or waiting? The run needs 32 cores
-that nothing else uses, so it has a machine of its own.
+that nothing else uses, so it had a virtual machine of its own (AMD EPYC, one shared disk).
+
+The grid is case2869pegase as published: 2,518 substations, 12,000 feeders, 600 contingencies and 120,000 telemetry datagrams a second, in 6,387 processes.
+A run has 50 s and seven losses. `benchmarks/time_breakdown.py` takes the phases from the run's records, and each role's time from the kernel's counters over 20 s with no loss.
+Its tables count every version of the run, the start included. Each row is one run, so these are findings and not figures.
+
+## Before kept plans and leases
+
+| phase, in ms | limit | half | 90% | last | why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| A controller computes a table | 15 | 1,776 | 3,270 | 7,201 | More work: all five plan and prove everything in each period. They got 6.8 cores, and waited for 9.7. |
+| The controllers have stored it, since the first | 80 | 51 | 125 | 1,680 | Probably the disk that all nodes share. |
+| From one push to the next | 2,000 | 6,239 | 7,036 | 8,916 | The computation. Every table was pushed after its activation, by 1.6 s at the median. |
+| A node is armed, since the first push | 110 | 824 | 3,646 | 4,479 | No free core: 3,419 nodes decode at once. |
+| A substation has tripped, since the loss | 12, 28, 41 | 89 | 127 | 218 | The typical one waits for the hold of a late table. The last waited for a core too. The slowest 1% took 217. |
+| A controller has reported a target | Twice that | 112 | 126 | 140 | The same hold. |
+
+The limits:
+
+- **A table** must read about 100 MB of near-binding items and singles. That is 15 ms on one core at the 8.7 GB/s that one core reads, with the evaluation of the sets that crossed a limit.
+- **Storing** takes one path, of at most 80 ms.
+- **Arming** takes one path and 30 ms for about 37 KB at 10 Mbit/s.
+- **A trip** takes the fastest path from a detector, which the emulator records for each substation.
+
+| role | processes | cores | of that in the kernel | threads waiting for a core | for the disk | wake-ups a second |
+| --- | --- | --- | --- | --- | --- | --- |
+| Controller | 5 | 6.8 | 26% | 10 | 0.5 | 17,000 |
+| Detector | 896 | 5.2 | 49% | 299 | 467 | 53,000 |
+| Substation | 2,518 | 8.1 | 47% | 156 | 475 | 80,000 |
+| Test bed: emulator | 1 | 4.6 | 57% | 13 | 0 | 80,000 |
+| Test bed: feeders | 2,518 | 2.7 | 71% | 399 | 0 | 94,000 |
+| Test bed: relays and grid | 449 | 0.6 | 70% | 1 | 0 | 6,000 |
+
+Kernel time is mostly sending, receiving and switching. The rest of each process's time is spent waiting for input.
+
+Release 0.2 had a median table of 1,011 ms and a last of 7,442, 7.4 s between pushes, and a median trip of 87 ms. A second run of this build had 1,021, 8,623, 6.1 s and 89 ms.
+On a generated grid of the same size, tables took 731 ms at the median, and the median trip still took 90 ms, on paths of 17.
+
+**Conclusions.** Trips mostly wait, so the coordination must change: leases in place of the hold. The controllers are busy, so they must do less: a kept plan. The field nodes use 13 cores with no
+event. A tenth of the host's time went to clearing new pages for them, and half of the detectors were waiting for the disk at any time.

@@ -1,0 +1,1 @@
+ras_add_tool(ac-benchmark main.cpp ras_arming)

@@ -8,7 +8,6 @@ find_package(Eigen3 REQUIRED NO_MODULE)
 # Heap arrays start at a cache line, so that a 16-float column of a block is exactly one line.
 target_compile_definitions(Eigen3::Eigen INTERFACE EIGEN_MAX_ALIGN_BYTES=64
                                                    EIGEN_MAX_STATIC_ALIGN_BYTES=16)
-find_library(KLU_LIBRARY klu REQUIRED)
 find_package(SQLite3 REQUIRED)
 find_package(OpenSSL REQUIRED)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)

@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "grid/ac_data.hpp"
 #include "grid/grid_file.hpp"
 #include "grid/import/case_import.hpp"
 #include "tests/support/temporary_directory.hpp"
@@ -49,7 +50,7 @@ GridModel import_five_bus_case() {
 class AcPowerFlowTest : public testing::Test {
  protected:
   GridModel model = import_five_bus_case();
-  AcPowerFlow power_flow{model, Topology(model)};
+  AcPowerFlow power_flow{model};
   AcInputs inputs{model, Topology(model), get_nominal_loads(model), get_nominal_setpoints(model)};
 };
 
@@ -86,6 +87,19 @@ TEST_F(AcPowerFlowTest, ReliefAgreesWithFiniteDifferences) {
     EXPECT_NEAR(power_flow.compute_voltage_relief(inputs, solution, 3)[bus],
                 (after.get_voltage_pu(3) - before.get_voltage_pu(3)) / 4, 5e-6);
   }
+}
+
+TEST_F(AcPowerFlowTest, SolvesAGridWithAPhaseShifterOfLowReactance) {
+  constexpr double shift_rad = 0.262;
+  model.branches[4].reactance_pu = 1e-4;
+  model.branches[4].phase_shift_rad = shift_rad;
+  auto data = std::make_shared<AcData>(*model.ac);
+  data->branches[4].resistance_pu = 2e-5;
+  data->branches[4].tap_ratio = 1;
+  model.ac = data;
+  const AcSolution solution = AcPowerFlow(model).solve(inputs).value();
+  EXPECT_NEAR(std::arg(solution.voltages_pu[1] / solution.voltages_pu[4]), shift_rad, 1e-3);
+  EXPECT_LT(solution.get_apparent_mva(4), 100);
 }
 
 TEST_F(AcPowerFlowTest, FindsNoSolutionBeyondTheTransferLimit) {

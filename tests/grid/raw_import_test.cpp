@@ -94,7 +94,7 @@ TEST(RawImport, ALineReactorIsSwitchedWithItsLine) {
     source.sections["FIXED SHUNT"] = fixed_shunt;
     const GridModel model = parse_grid(format_grid(import_raw(source)), "grid");
     const Topology topology(model);
-    return AcPowerFlow(model, topology)
+    return AcPowerFlow(model)
         .solve({model, topology, get_nominal_loads(model), get_nominal_setpoints(model)})
         .value()
         .get_voltage_pu(2);

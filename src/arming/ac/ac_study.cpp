@@ -28,7 +28,7 @@ AcStudy::AcStudy(const GridModel& model, OperatingPoint point)
       point_(std::move(point)),
       dc_power_flow_(model, point_.topology),
       dc_solution_(dc_power_flow_.solve(point_.feeder_mw, point_.generator_mw)),
-      power_flow_(model, point_.topology),
+      power_flow_(model),
       inputs_(model, point_.topology, point_.feeder_mw, dc_solution_.generator_output_mw),
       intact_(power_flow_.solve(inputs_)) {}
 

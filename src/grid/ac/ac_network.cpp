@@ -1,7 +1,6 @@
 #include "grid/ac/ac_network.hpp"
 
 #include <algorithm>
-#include <set>
 
 #include "grid/ac_data.hpp"
 
@@ -20,51 +19,39 @@ TwoPort make_two_port(const Branch& branch, const AcBranch& data) {
             {-series / tap, own + to_shunt}}}};
 }
 
-SparsePattern make_jacobian_pattern(const std::vector<std::set<BusIndex>>& neighbours,
-                                    BusIndex reference_bus) {
-  std::vector<int> column_starts = {0};
-  std::vector<int> rows;
-  for (std::uint32_t column = 0; column < 2 * neighbours.size(); ++column) {
-    if (column == 2 * reference_bus) {
-      for (int bus = 0; bus < std::ssize(neighbours); ++bus) {
-        rows.push_back(2 * bus);
-      }
-    } else {
-      for (const BusIndex bus : neighbours[column / 2]) {
-        rows.insert(rows.end(), {int(2 * bus), int(2 * bus + 1)});
-      }
+std::vector<std::vector<BusIndex>> list_neighbors(const GridModel& model) {
+  std::vector<std::vector<BusIndex>> neighbors(model.buses.size());
+  for (const Branch& branch : model.branches) {
+    if (branch.from_bus != branch.to_bus &&
+        std::ranges::count(neighbors[branch.from_bus], branch.to_bus) == 0) {
+      neighbors[branch.from_bus].push_back(branch.to_bus);
+      neighbors[branch.to_bus].push_back(branch.from_bus);
     }
-    column_starts.push_back(int(rows.size()));
   }
-  return {std::move(column_starts), std::move(rows)};
+  return neighbors;
 }
 
 }  // namespace
 
-AcNetwork make_ac_network(const GridModel& model, BusIndex reference_bus) {
-  std::vector<std::set<BusIndex>> neighbours(model.buses.size());
-  for (BusIndex bus = 0; bus < neighbours.size(); ++bus) {
-    neighbours[bus].insert(bus);
-  }
-  for (const Branch& branch : model.branches) {
-    neighbours[branch.from_bus].insert(branch.to_bus);
-    neighbours[branch.to_bus].insert(branch.from_bus);
-  }
-  AcNetwork network{.column_starts = {0},
-                    .reference_bus = reference_bus,
-                    .jacobian = make_jacobian_pattern(neighbours, reference_bus)};
-  for (const std::set<BusIndex>& column : neighbours) {
-    network.rows.insert(network.rows.end(), column.begin(), column.end());
-    network.column_starts.push_back(network.rows.size());
+AcNetwork make_ac_network(const GridModel& model) {
+  const std::vector<std::vector<BusIndex>> neighbors = list_neighbors(model);
+  AcNetwork network{.row_starts = {0}, .jacobian = BlockPattern(neighbors)};
+  for (BusIndex bus = 0; bus < neighbors.size(); ++bus) {
+    network.elements.push_back({bus, network.jacobian.find_block(bus, bus)});
+    for (const BusIndex column : neighbors[bus]) {
+      network.elements.push_back({column, network.jacobian.find_block(bus, column)});
+    }
+    network.row_starts.push_back(network.elements.size());
   }
   for (std::size_t index = 0; index < model.branches.size(); ++index) {
     TwoPort port = make_two_port(model.branches[index], model.ac->branches[index]);
     for (const std::size_t row : {0, 1}) {
       for (const std::size_t column : {0, 1}) {
-        const auto first = network.rows.begin() + network.column_starts[port.buses[column]];
-        const auto last = network.rows.begin() + network.column_starts[port.buses[column] + 1];
+        const auto first = network.elements.begin() + network.row_starts[port.buses[row]];
         port.element_indices[row][column] =
-            std::lower_bound(first, last, port.buses[row]) - network.rows.begin();
+            std::ranges::find(first, network.elements.end(), port.buses[column],
+                              &AdmittanceElement::column) -
+            network.elements.begin();
       }
     }
     network.branches.push_back(port);

@@ -5,7 +5,7 @@
 #include <array>
 #include <complex>
 
-#include "grid/ac/sparse_lu.hpp"
+#include "grid/ac/block_lu.hpp"
 #include "grid/grid_model.hpp"
 
 namespace ras {
@@ -21,19 +21,30 @@ struct TwoPort {
   std::array<std::array<std::uint32_t, 2>, 2> element_indices{};
 };
 
+/// The position of one element of the bus admittance matrix.
+struct AdmittanceElement {
+  BusIndex column = 0;
+  /// Of the Jacobian.
+  std::uint32_t block = 0;
+};
+
 struct AcNetwork {
   std::vector<TwoPort> branches;
-  /// The bus admittance matrix in compressed-column form.
-  std::vector<std::uint32_t> column_starts;
-  std::vector<BusIndex> rows;
-  /// Its angle is 0, and the slack takes that angle's index among the unknowns.
-  BusIndex reference_bus = 0;
-  /// The Jacobian. Unknowns 2b and 2b + 1 are the angle and the logarithm of the voltage of bus b,
-  /// and those rows are its active and reactive power.
-  SparsePattern jacobian;
+  /// The bus admittance matrix in compressed-row form. Each row starts with its diagonal.
+  std::vector<std::uint32_t> row_starts;
+  std::vector<AdmittanceElement> elements;
+  /// A block's rows are the active and the reactive power of one bus. Its columns are the angle and
+  /// the logarithm of the voltage of another.
+  BlockPattern jacobian;
 };
 
 /// The model must have AC data.
-AcNetwork make_ac_network(const GridModel& model, BusIndex reference_bus);
+AcNetwork make_ac_network(const GridModel& model);
+
+/// Without the operator's recovery of infinite values, which is a branch in every inner loop.
+inline Complex multiply_finite(Complex first, Complex second) {
+  return {first.real() * second.real() - first.imag() * second.imag(),
+          first.real() * second.imag() + first.imag() * second.real()};
+}
 
 }  // namespace ras

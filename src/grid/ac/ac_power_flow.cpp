@@ -3,30 +3,16 @@
 #include <algorithm>
 
 #include "grid/ac/ac_equations.hpp"
-#include "grid/islands.hpp"
 
 namespace ras {
 namespace {
 
-/// The bus of the main island with the most branches, which a few outages cannot isolate.
-BusIndex choose_reference_bus(const GridModel& model, const Topology& topology) {
-  const Islands islands = find_islands(model, topology.branches);
-  std::vector<std::uint32_t> branch_counts(model.buses.size());
-  for (std::size_t index = 0; index < model.branches.size(); ++index) {
-    const Branch& branch = model.branches[index];
-    if (topology.branches[index] && islands.bus_islands[branch.from_bus] == 0) {
-      ++branch_counts[branch.from_bus];
-      ++branch_counts[branch.to_bus];
-    }
-  }
-  return std::ranges::max_element(branch_counts) - branch_counts.begin();
-}
-
 /// The part of the per-unit power into one end that the voltage at the source end drives.
 Complex compute_power_term(const TwoPort& port, const AcSolution& solution, std::size_t end,
                            std::size_t source) {
-  return solution.voltages_pu[port.buses[end]] *
-         std::conj(port.admittances[end][source] * solution.voltages_pu[port.buses[source]]);
+  const Complex current =
+      multiply_finite(port.admittances[end][source], solution.voltages_pu[port.buses[source]]);
+  return multiply_finite(solution.voltages_pu[port.buses[end]], std::conj(current));
 }
 
 }  // namespace
@@ -47,8 +33,8 @@ void AcInputs::set_service(const Contingency& contingency, double service) {
                                              : generator_service)[contingency.element] = service;
 }
 
-AcPowerFlow::AcPowerFlow(const GridModel& model, const Topology& topology)
-    : model_(model), network_(make_ac_network(model, choose_reference_bus(model, topology))) {}
+AcPowerFlow::AcPowerFlow(const GridModel& model)
+    : model_(model), network_(make_ac_network(model)) {}
 
 std::optional<AcSolution> AcPowerFlow::solve(const AcInputs& inputs,
                                              const AcSolution* start) const {
@@ -80,19 +66,19 @@ std::vector<double> AcPowerFlow::compute_branch_relief(const AcInputs& inputs,
                              std::conj(own + mutual) / std::abs(own + mutual);
   const std::size_t near_bus = port.buses[end];
   const std::size_t far_bus = port.buses[1 - end];
-  std::vector<double> gradient(2 * model_.buses.size());
-  gradient[2 * near_bus] = -(projection * mutual).imag();
-  gradient[2 * far_bus] = (projection * mutual).imag();
-  gradient[2 * near_bus + 1] = (projection * (2.0 * own + mutual)).real();
-  gradient[2 * far_bus + 1] = (projection * mutual).real();
+  std::vector<BlockValue> gradient(model_.buses.size());
+  gradient[near_bus][0] = -(projection * mutual).imag();
+  gradient[far_bus][0] = (projection * mutual).imag();
+  gradient[near_bus][1] = (projection * (2.0 * own + mutual)).real();
+  gradient[far_bus][1] = (projection * mutual).real();
   return AcEquations(model_, network_, inputs).compute_shed_effects(solution, std::move(gradient));
 }
 
 std::vector<double> AcPowerFlow::compute_voltage_relief(const AcInputs& inputs,
                                                         const AcSolution& solution,
                                                         BusIndex bus) const {
-  std::vector<double> gradient(2 * model_.buses.size());
-  gradient[2 * bus + 1] = std::abs(solution.voltages_pu[bus]);
+  std::vector<BlockValue> gradient(model_.buses.size());
+  gradient[bus][1] = std::abs(solution.voltages_pu[bus]);
   return AcEquations(model_, network_, inputs).compute_shed_effects(solution, std::move(gradient));
 }
 

@@ -50,10 +50,10 @@ struct AcSolution {
 /// The model must have AC data and outlive this. Methods may be called from several threads.
 class AcPowerFlow {
  public:
-  /// It solves any topology whose main island still has the best connected bus of this one's.
-  AcPowerFlow(const GridModel& model, const Topology& topology);
+  /// It solves any topology of the model.
+  explicit AcPowerFlow(const GridModel& model);
 
-  /// Starts from a similar state's solution, or from a flat profile if start is null. Returns
+  /// Starts from a similar state's solution, or from the DC angles if start is null. Returns
   /// nullopt if Newton's method finds no solution within the reactive limits.
   std::optional<AcSolution> solve(const AcInputs& inputs, const AcSolution* start = nullptr) const;
 

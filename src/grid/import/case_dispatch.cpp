@@ -89,9 +89,8 @@ void redispatch_unbalanced_islands(ImportedGrid& grid, const GridCase& source) {
 void solve_reference_unit(ImportedGrid& grid, const GridCase& source) {
   GridModel& model = grid.model;
   const Topology topology(model);
-  const auto solution =
-      AcPowerFlow(model, topology)
-          .solve({model, topology, get_nominal_loads(model), get_nominal_setpoints(model)});
+  const auto solution = AcPowerFlow(model).solve(
+      {model, topology, get_nominal_loads(model), get_nominal_setpoints(model)});
   if (!solution) {
     grid.notes.emplace_back(
         "Warning: the case has no AC solution within its reactive limits. In such a state, only "

@@ -77,6 +77,28 @@ TEST_F(AcCheckTest, ShedsForLowVoltageAndForCollapse) {
   }
 }
 
+TEST_F(AcCheckTest, ShedsForTheVoltageSupportThatGoesWithARadialLine) {
+  for (const double reactance_pu : {0.12, 0.175}) {
+    const LoadPocket pocket{.reactance_pu = reactance_pu, .load_mvar = 80, .circuit_count = 1};
+    model = make_load_pocket(pocket);
+    model.buses.push_back({1});
+    model.branches.push_back({2, 1, 0.01});
+    model.generators[0].output_mw -= 20;
+    model.generators.push_back({.bus = 2, .output_mw = 20, .capacity_mw = 20});
+    model.contingencies[0].element = 1;
+    auto data = std::make_shared<AcData>(*model.ac);
+    data->buses.emplace_back();
+    data->branches.emplace_back();
+    data->generators.push_back({1, -200, 200});
+    model.ac = data;
+    settings = make_default_settings(model);
+    snapshot = make_nominal_snapshot(model);
+    const ComputedTable computed = compute_checked();
+    EXPECT_THAT(compute_pocket_voltage_pu(pocket, get_shed_mw(computed)), AllOf(Gt(0.9), Lt(0.93)));
+    EXPECT_EQ(get_model_name(computed), "ac");
+  }
+}
+
 TEST_F(AcCheckTest, ShedsForLossesThatTheReserveCannotCover) {
   set_grid({.resistance_pu = 0.04, .other_load_mw = 1});
   model.generators[0].capacity_mw = 202;

@@ -2,6 +2,7 @@
 
 import numpy as np
 from scipy import sparse
+from scipy.sparse.csgraph import connected_components
 from scipy.sparse.linalg import spsolve
 
 TOLERANCE_PU = 1e-7
@@ -49,10 +50,16 @@ class AcGrid:
         ]
 
     def solve(self, contingencies, bus_shed_mw, tripped_units=()):
-        """Return the solution and each branch's larger MVA, or None if there is no solution."""
+        """Return the solution and each branch's larger MVA, or None if there is no solution.
+
+        The voltages outside the largest island are NaN.
+        """
         grid, buses, units = self.grid, self.data["buses"], self.data["generators"]
         is_closed, is_running = grid.find_statuses(contingencies, tripped_units)
         ends = self._make_branch_matrices(is_closed)
+        _, islands = connected_components(ends[0][0][is_closed].T @ ends[1][0][is_closed])
+        is_main = islands == np.bincount(islands).argmax()
+        is_running = is_running & is_main[grid.generators["bus"]]
 
         def sum_units(values):
             return np.bincount(grid.generators["bus"], values * is_running, grid.bus_count)
@@ -75,16 +82,19 @@ class AcGrid:
         )
         is_held, reactive = setpoints > 0, lower
         voltages = np.where(is_held, setpoints * self.start / abs(self.start), self.start)
+        voltages[~is_main] = 0
         shares = sum_units(grid.generators["participation"])
         while is_held.any():
-            voltages = _run_newton(admittance, injection + 1j * reactive, shares, is_held, voltages)
-            if voltages is None:
+            vectors = (injection + 1j * reactive, shares, is_held, voltages)
+            solved = _run_newton(admittance[is_main][:, is_main], *(v[is_main] for v in vectors))
+            if solved is None:
                 break
+            voltages[is_main] = solved
             required = (voltages * (admittance @ voltages).conj() - injection).imag
             is_limited = is_held & (abs(required - required.clip(lower, upper)) > TOLERANCE_PU)
             if not is_limited.any():
                 flows = [abs((end @ voltages) * (y @ voltages)) for end, y in ends]
-                return voltages, self.base_mva * np.maximum(*flows)
+                return np.where(is_main, voltages, np.nan), self.base_mva * np.maximum(*flows)
             reactive = np.where(is_limited, required.clip(lower, upper), reactive)
             is_held &= ~is_limited
         return None

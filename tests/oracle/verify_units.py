@@ -158,7 +158,7 @@ class UnitStudy:
             dc_count += bool(units)
             if units and not Outage(self.grid, case, units).is_secure(bus_shed_mw):
                 errors.append(f"{case} is verified, but fails in DC")
-            if self.ac_grid and len(case) == 1 and not Outage(self.grid, case).splits_grid:
+            if self.ac_grid and len(case) == 1:
                 ac_count += 1
                 if compute_ac_loading(self.ac_grid, case, bus_shed_mw, units) > MAX_LOADING:
                     errors.append(f"{case} is verified, but fails in AC")

@@ -45,8 +45,10 @@ void AcPairScreen::set_single(ContingencyId id, const AcCase& ac_case) {
   }
   flow_changes_.col(id) = list_flows(study_, *ac_case.solution) - intact_flows_;
   for (BusIndex bus = 0; bus < voltage_drops_pu_.rows(); ++bus) {
-    voltage_drops_pu_(bus, id) = float(std::max(
-        0.0, study_.get_intact()->get_voltage_pu(bus) - ac_case.solution->get_voltage_pu(bus)));
+    const double voltage_pu = ac_case.solution->get_voltage_pu(bus);
+    voltage_drops_pu_(bus, id) =
+        voltage_pu > 0 ? float(std::max(0.0, study_.get_intact()->get_voltage_pu(bus) - voltage_pu))
+                       : 0;
   }
 }
 

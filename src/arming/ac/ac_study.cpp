@@ -1,8 +1,6 @@
 #include "arming/ac/ac_study.hpp"
 
 #include <algorithm>
-#include <numeric>
-#include <set>
 
 #include "grid/ac_data.hpp"
 #include "grid/frequency_response.hpp"
@@ -21,26 +19,30 @@ constexpr double low_voltage_allowance_pu = 0.01;
 /// Keeps a limit in MW positive where the reactive flow alone fills the branch.
 constexpr double min_limit_share = 0.1;
 
+double compute_limit_mva(double rating_mva, double intact_mva) {
+  if (rating_mva == 0) {
+    return HUGE_VAL;
+  }
+  return intact_mva > rating_mva
+             ? (1 + overload_allowance) * intact_mva
+             : std::max(rating_mva, intact_mva + near_rating_allowance * rating_mva);
+}
+
 }  // namespace
 
 AcStudy::AcStudy(const GridModel& model, OperatingPoint point)
     : model_(model),
       point_(std::move(point)),
+      radial_lines_(model, point_.topology.branches),
       dc_power_flow_(model, point_.topology),
       dc_solution_(dc_power_flow_.solve(point_.feeder_mw, point_.generator_mw)),
       power_flow_(model),
       inputs_(model, point_.topology, point_.feeder_mw, dc_solution_.generator_output_mw),
-      intact_(power_flow_.solve(inputs_)) {}
-
-double AcStudy::get_limit_mva(std::uint32_t branch) const {
-  const double rating_mva = model_.branches[branch].emergency_rating_mw;
-  if (rating_mva == 0) {
-    return HUGE_VAL;
+      intact_(power_flow_.solve(inputs_)) {
+  for (std::uint32_t branch = 0; intact_ && branch < model.branches.size(); ++branch) {
+    limits_mva_.push_back(compute_limit_mva(model.branches[branch].emergency_rating_mw,
+                                            intact_->get_apparent_mva(branch)));
   }
-  const double intact_mva = intact_->get_apparent_mva(branch);
-  return intact_mva > rating_mva
-             ? (1 + overload_allowance) * intact_mva
-             : std::max(rating_mva, intact_mva + near_rating_allowance * rating_mva);
 }
 
 double AcStudy::get_limit_pu(BusIndex bus) const {
@@ -66,17 +68,39 @@ std::vector<double> AcStudy::compute_branch_limits_mw() const {
   return limits_mw;
 }
 
-bool AcStudy::is_within_main_island(const AcCase& ac_case) const {
-  const std::vector<double>& service = ac_case.inputs.branch_service;
-  const Islands islands = find_islands(model_, {service.begin(), service.end()});
-  return islands.first_buses.size() == dc_power_flow_.get_island_count() &&
-         std::ranges::all_of(ac_case.contingencies, [&](ContingencyId id) {
-           const Contingency& item = model_.contingencies[id];
-           const BusIndex bus = item.kind == ContingencyKind::line
-                                    ? model_.branches[item.element].from_bus
-                                    : model_.generators[item.element].bus;
-           return islands.bus_islands[bus] == 0;
-         });
+bool AcStudy::is_within_main_island(std::span<const ContingencyId> contingencies) const {
+  std::vector<bool> branches = point_.topology.branches;
+  for (const ContingencyId id : contingencies) {
+    const Contingency& item = model_.contingencies[id];
+    const bool is_line = item.kind == ContingencyKind::line;
+    if (dc_power_flow_.get_island(is_line ? model_.branches[item.element].from_bus
+                                          : model_.generators[item.element].bus) != 0) {
+      return false;
+    }
+    if (is_line && !radial_lines_.is_radial(id)) {
+      branches[item.element] = false;
+    }
+  }
+  return find_islands(model_, branches).first_buses.size() == dc_power_flow_.get_island_count();
+}
+
+void AcStudy::set_service(ContingencyId id, double service, AcInputs& inputs) const {
+  const Contingency& contingency = model_.contingencies[id];
+  if (service == 0 || !radial_lines_.is_radial(id)) {
+    inputs.set_service(contingency, service);
+    return;
+  }
+  inputs.set_service(contingency, 1);
+  for (std::size_t unit = 0; unit < model_.generators.size(); ++unit) {
+    if (radial_lines_.is_bus_behind(model_.generators[unit].bus, id)) {
+      inputs.generator_service[unit] *= service;
+    }
+  }
+  for (BusIndex bus = 0; bus < model_.buses.size(); ++bus) {
+    if (radial_lines_.is_bus_behind(bus, id)) {
+      inputs.bus_load_mw[bus] *= service;
+    }
+  }
 }
 
 AcResult AcStudy::judge_solution(const AcSolution& solution) const {
@@ -110,26 +134,26 @@ AcResult AcStudy::judge_solution(const AcSolution& solution) const {
 }
 
 double AcStudy::compute_missing_shed_mw(const AcCase& ac_case) const {
+  const auto is_separated = [&](BusIndex bus) {
+    return ac_case.solution->voltages_pu[bus] == 0.0 && intact_->voltages_pu[bus] != 0.0;
+  };
   Topology topology = point_.topology;
   double remaining_share = 1;
-  for (const ContingencyId id : ac_case.contingencies) {
-    const Contingency& item = model_.contingencies[id];
-    if (item.kind != ContingencyKind::line && topology.is_in_service(item)) {
-      remaining_share -= dc_power_flow_.get_slack_share(item.element);
-    }
-    topology.set_in_service(item, false);
-  }
   for (std::size_t unit = 0; unit < model_.generators.size(); ++unit) {
-    if (topology.generators[unit] && ac_case.inputs.generator_service[unit] == 0) {
+    if (topology.generators[unit] && (ac_case.inputs.generator_service[unit] == 0 ||
+                                      is_separated(model_.generators[unit].bus))) {
       remaining_share -= dc_power_flow_.get_slack_share(unit);
       topology.generators[unit] = false;
     }
   }
-  const auto sum_loads = [](const AcInputs& inputs) {
-    return std::reduce(inputs.bus_load_mw.begin(), inputs.bus_load_mw.end());
-  };
-  const double load_mw = sum_loads(ac_case.inputs);
-  const double shed_mw = sum_loads(inputs_) - load_mw;
+  double load_mw = 0;
+  double shed_mw = 0;
+  for (BusIndex bus = 0; bus < model_.buses.size(); ++bus) {
+    if (!is_separated(bus)) {
+      load_mw += ac_case.inputs.bus_load_mw[bus];
+      shed_mw += inputs_.bus_load_mw[bus] - ac_case.inputs.bus_load_mw[bus];
+    }
+  }
   // What the remaining units must add with no shed: the lost output and the change of the losses.
   const double loss_mw = ac_case.solution->slack_mw - remaining_share * intact_->slack_mw + shed_mw;
   const FrequencyResponse response =
@@ -161,7 +185,7 @@ AcCase AcStudy::solve_case(std::span<const ContingencyId> contingencies,
   for (const GeneratorChange& change : changes) {
     ac_case.inputs.generator_mw[change.generator] += change.change_mw;
   }
-  if (!intact_ || !is_within_main_island(ac_case)) {
+  if (!intact_ || !is_within_main_island(contingencies)) {
     return ac_case;
   }
   ac_case.solution = power_flow_.solve(ac_case.inputs, &*intact_);

@@ -4,6 +4,7 @@
 
 #include "arming/estimation/operating_point.hpp"
 #include "grid/ac/ac_power_flow.hpp"
+#include "grid/radial_lines.hpp"
 
 namespace ras {
 
@@ -27,29 +28,34 @@ class AcStudy {
   const std::optional<AcSolution>& get_intact() const { return intact_; }
 
   /// The rating, or somewhat more than the intact flow if that is at the rating already.
-  double get_limit_mva(std::uint32_t branch) const;
+  double get_limit_mva(std::uint32_t branch) const { return limits_mva_[branch]; }
   /// The grid's minimum, or somewhat less than the intact voltage if that is below it already.
   double get_limit_pu(BusIndex bus) const;
   /// See AcCorrections.
   std::vector<double> compute_branch_limits_mw() const;
 
-  /// The result is unchecked if the outages split the main island or lie outside it. A tripped
-  /// unit takes its voltage support with it.
+  /// As AcInputs::set_service, but a radial line that is partly in service scales what is behind
+  /// it.
+  void set_service(ContingencyId id, double service, AcInputs& inputs) const;
+  /// The result is unchecked if the outages lie outside the main island, or split it other than by
+  /// a radial line. A tripped unit takes its voltage support with it.
   AcCase solve_case(std::span<const ContingencyId> contingencies, std::span<const FeederId> feeders,
                     const UnitSet& units, std::span<const GeneratorChange> changes = {}) const;
 
  private:
-  bool is_within_main_island(const AcCase& ac_case) const;
+  bool is_within_main_island(std::span<const ContingencyId> contingencies) const;
   AcResult judge_solution(const AcSolution& solution) const;
   double compute_missing_shed_mw(const AcCase& ac_case) const;
 
   const GridModel& model_;
   OperatingPoint point_;
+  RadialLines radial_lines_;
   PowerFlow dc_power_flow_;
   FlowSolution dc_solution_;
   AcPowerFlow power_flow_;
   AcInputs inputs_;
   std::optional<AcSolution> intact_;
+  std::vector<double> limits_mva_;
 };
 
 }  // namespace ras

@@ -56,7 +56,7 @@ std::vector<Excess> list_low_voltages(const AcStudy& study, const AcSolution& so
     const double margin_pu =
         std::min(voltage_margin_pu, (study.get_intact()->get_voltage_pu(bus) - limit_pu) / 2);
     const double excess_pu = limit_pu - solution.get_voltage_pu(bus);
-    if (excess_pu + margin_pu > 0) {
+    if (excess_pu + margin_pu > 0 && solution.get_voltage_pu(bus) > 0) {
       const double minimum_pu = excess_pu + voltage_overshoot_pu;
       excesses.push_back({excess_pu, bus, minimum_pu, minimum_pu + margin_pu});
     }
@@ -124,7 +124,7 @@ AcViolation linearize_collapse(const AcStudy& study, const AcCase& ac_case) {
   const auto make_inputs = [&](double service) {
     AcInputs inputs = ac_case.inputs;
     for (const ContingencyId id : ac_case.contingencies) {
-      inputs.set_service(study.get_model().contingencies[id], service);
+      study.set_service(id, service, inputs);
     }
     return inputs;
   };

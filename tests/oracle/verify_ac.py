@@ -13,7 +13,7 @@ from product_tools import compute_table, make_grid
 from reference_physics import Grid, Outage
 
 MAX_LOADING = 1.02
-MAX_FAILED_COMBINATION_SHARE = 0.02
+MAX_FAILED_COMBINATION_SHARE = 0.001
 MIN_JUSTIFIED_ALARM_SHARE = 0.9
 
 

@@ -5,6 +5,21 @@
 #include "scheme/table/entry.hpp"
 
 namespace ras {
+namespace {
+
+/// It has the same entries for pairs. Most terms are those of triples, and an entry reads them all.
+ArmingTable remove_triple_terms(ArmingTable table) {
+  for (ZoneSection& zone : table.zones) {
+    for (Constraint& constraint : zone.constraints) {
+      std::erase_if(constraint.terms,
+                    [](const Term& term) { return term.contingencies.size() > 2; });
+    }
+    std::erase_if(zone.constraints, [](const Constraint& item) { return item.terms.empty(); });
+  }
+  return table;
+}
+
+}  // namespace
 
 std::vector<ContingencySet> select_verified_pairs(const TableDetails& details,
                                                   std::vector<ContingencySet> pairs) {
@@ -25,13 +40,13 @@ std::map<ContingencySet, AcResult> find_failed_pairs(const GridModel& model,
     return {};
   }
   const AcStudy study(model, make_operating_point(model, computed.details));
+  const ArmingTable table = remove_triple_terms(computed.table);
   std::vector<AcResult> results(pairs.size());
   run_parallel_for(pairs.size(), thread_count, [&](std::size_t index) {
     const std::span members(pairs[index].begin(), pairs[index].end());
-    results[index] = study
-                         .solve_case(members, get_entry(computed.table, members),
-                                     get_unit_entry(computed.table.common, members))
-                         .result;
+    results[index] =
+        study.solve_case(members, get_entry(table, members), get_unit_entry(table.common, members))
+            .result;
   });
   std::map<ContingencySet, AcResult> failed;
   for (std::size_t index = 0; index < pairs.size(); ++index) {

@@ -60,6 +60,22 @@ change of leader. `waiting` and `cancelled` are derived from appended fields, be
 A functional test whose event was missing used to go from `failed` to `completed` on a late report. It now stays failed.
 Calling it `unconfirmed` was tried, but then a test of dead detectors never fails.
 
+## A cancel that the disks have lost
+
+After every controller was restored from a backup, a restoration that had been cancelled since then closed its feeders.
+
+| option | result |
+| --- | --- |
+| The restore procedure marks the store | Rejected. A snapshot of the virtual machines is restored without it. |
+| The substations remember the cancel | Rejected. One that was cut off never hears it, and is the one whose feeders wait. |
+| Stop if the field holds a version that the log lacks | Rejected. A cancel and a crash can fall within one table period. |
+| A leader stops what precedes its own start | Safe, but a rolling restart ends the restoration. |
+| **Stop if no controller ran for any time** | Chosen. Only then can the log go back. |
+
+The first leader after a cold start notes the number of commands, and the controllers pass the smallest such number on in their reports. No clock is involved.
+A follower cannot set it, since it counts as caught up on a commit index that a new leader has not advanced yet.
+The cost is that a restoration no longer survives a crash of all controllers; its operator repeats it.
+
 ## Steps
 
 A step is sized by the highest recorded load times `3 - 2 * exp(-outage / 4 min)`. The constants are a conservative choice for thermostatic

@@ -43,6 +43,9 @@ struct ControllerContext {
   std::shared_ptr<const AccountList> accounts = std::make_shared<const AccountList>();
   /// Never null.
   std::shared_ptr<const UpgradeStatus> upgrade = std::make_shared<const UpgradeStatus>();
+  /// The commands up to this FieldCommand::id precede the last time at which no controller ran.
+  /// Their state has been read from disks that can be old. Absent until a leader has set it.
+  std::optional<std::uint64_t> command_count_at_cold_start;
 
   const History& get_history() const { return state.get_history(); }
 };

@@ -56,6 +56,7 @@ void Controller::exchange_with_consensus(Duration monotonic, ControllerOutput& o
   for (auto& [peer, message] : std::exchange(outbox_.peer_messages, {})) {
     if (auto* const report = std::get_if<CoverageReport>(&message)) {
       alarm_manager_.add_alarm_times(peer, *report);
+      report->command_count_at_cold_start = context_.command_count_at_cold_start;
     }
     raft_.send_message(peer, encode_peer_message(message));
   }
@@ -73,6 +74,9 @@ void Controller::exchange_with_consensus(Duration monotonic, ControllerOutput& o
   if (!unapplied_entries_.empty() || uninstalled_snapshot_) {
     consensus_.is_caught_up = false;
     consensus_.is_ready_leader = false;
+  }
+  if (consensus_.is_ready_leader && !context_.command_count_at_cold_start) {
+    context_.command_count_at_cold_start = state_.get_orders().command_count;
   }
   override_journal_.advance();
   if (consensus_.is_caught_up && std::exchange(has_unpublished_changes_, false)) {

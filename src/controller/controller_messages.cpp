@@ -223,6 +223,10 @@ void Controller::handle_peer_message(const raft::PeerBytes& received, TimePoint 
   } else if (const auto* const report = std::get_if<CoverageReport>(&*message)) {
     coverage_.handle_report(received.peer, *report, now);
     alarm_manager_.handle_report(received.peer, *report);
+    if (const auto count = report->command_count_at_cold_start) {
+      context_.command_count_at_cold_start =
+          std::min(*count, context_.command_count_at_cold_start.value_or(*count));
+    }
   } else if (auto* const accounts = std::get_if<AccountReport>(&*message)) {
     account_exchange_.handle_report(received.peer, std::move(*accounts));
   } else if (const auto* const end = std::get_if<OccurrenceEnd>(&*message)) {

@@ -25,8 +25,11 @@ struct CoverageReport {
   std::optional<TimePoint> started_at;
   /// By key: the raised times of the sender's alarms that precede the recipient's started_at.
   std::map<std::string, TimePoint> alarm_times;
+  /// See ControllerContext.
+  std::optional<std::uint64_t> command_count_at_cold_start;
 
-  RAS_FIELDS(heard_substation_count, relayed_count, started_at, alarm_times)
+  RAS_FIELDS(heard_substation_count, relayed_count, started_at, alarm_times,
+             command_count_at_cold_start)
 };
 
 /// To every peer, shortly before the report deadline: the sender knows these targets to be open.

@@ -2,7 +2,6 @@
 
 #include "controller/commands/pickup_bounds.hpp"
 #include "tests/controller/restoration_fixture.hpp"
-#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -80,7 +79,10 @@ TEST_F(RestorationCommands, CancelledRestorationClosesNothingAfterARestoreFromAB
   report_frequency(50);
   restart_controllers_after(0s);
   execute_orders_for(15s);
-  EXPECT_KNOWN_BUG(Matches(Each(is_open()))(feeders));
+  EXPECT_THAT(feeders, Each(is_open()));
+  EXPECT_EQ(get_outcome().state, CommandState::failed);
+  EXPECT_THAT(get_outcome().message, HasSubstr("restart of all controllers"));
+  EXPECT_THAT(restore_feeders().operated_feeders, Not(IsEmpty()));
 }
 
 TEST_F(RestorationCommands, CancelWithdrawsTheOrdersAndReportsOneThatWasUnderWay) {

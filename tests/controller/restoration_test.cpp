@@ -665,13 +665,19 @@ TEST_F(Restorations, RestartResumesNoStepsThatAnEarlyManualShedHasStopped) {
   EXPECT_THAT(feeders, Each(is_open()));
 }
 
-TEST_F(Restorations, StepsStayInProgressAcrossARestart) {
-  start_waiting_restoration();
+TEST_F(Restorations, StepsContinueAcrossARollingRestart) {
+  const std::vector<FeederId> feeders = start_waiting_restoration();
   execute_orders_for(18s);
-  for (int restart_index = 0; restart_index < 4; ++restart_index) {
-    restart_controllers_after(500ms);
+  for (std::uint32_t index = 0; index < controller_count; ++index) {
+    nodes[index].controller.reset();
+    run_for(500ms);
+    start_controller(index);
+    run_for(8s);
     ASSERT_EQ(get_outcome().state, CommandState::in_progress);
   }
+  report_frequency(50);
+  execute_orders_for(22s);
+  EXPECT_THAT(feeders, Each(Not(is_open())));
 }
 
 TEST_F(Restorations, StepsOutlastABriefSilenceOfTheirSubstations) {
@@ -701,8 +707,8 @@ TEST_F(Restorations, FeederThatClosesLateStaysAvailable) {
 
 class RestartDuringSteps : public Restorations {
  protected:
-  /// Restarts all controllers after the first step. Returns the load that is closed 10 s later, as
-  /// a multiple of that step. The frequency alternates between 49.8 Hz and noise_hz above that.
+  /// Restarts all controllers after the first step, and repeats the restoration. Returns the load
+  /// that is closed 14 s later, as a multiple of that step. The frequency alternates between 49.8 Hz and noise_hz above that.
   double measure_closed_step_count(float noise_hz) {
     const std::vector<FeederId> feeders = execute(get_leader(), ShedManually{200, 0}).feeders;
     execute_orders_for(9s);
@@ -723,7 +729,7 @@ class RestartDuringSteps : public Restorations {
     const double first_step_mw = sum_closed_mw();
     EXPECT_GT(first_step_mw, 0);
     restart_controllers_after(0s);
-    execute_orders_for(2s);
+    restore_feeders(6s);
     return sum_closed_mw() / first_step_mw;
   }
 };

@@ -49,6 +49,14 @@ std::optional<std::string_view> find_stop_reason(const ControllerContext& contex
   if (now >= command.get_expiry()) {
     return "the restoration has timed out";
   }
+  // A leader of the previous release sets no count.
+  const bool is_count_expected = context.get_history().format_level >= FormatLevel::level_1;
+  if (command.id <= context.command_count_at_cold_start.value_or(is_count_expected ? command.id : 0)) {
+    return "a restart of all controllers has ended the restoration";
+  }
+  if (!command.outcome.stop_reason.empty()) {
+    return command.outcome.stop_reason;
+  }
   return std::nullopt;
 }
 

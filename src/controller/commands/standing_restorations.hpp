@@ -6,6 +6,9 @@
 // feeders that it lists, less those that it has reported as failed. Only an owned feeder is listed
 // by a table or ordered to close, and a later restoration lists no owned feeder. So a closing
 // belongs to one command, and a feeder that has been reported as failed stays open.
+//
+// A cancel is known only from the log, and a controller cannot tell an old disk from a current one.
+// So a restoration stands only while some controller has been running ever since its commit.
 
 #include "controller/context.hpp"
 #include "controller/tracking/event_registry.hpp"

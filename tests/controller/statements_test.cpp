@@ -169,5 +169,59 @@ TEST_F(Statements, OrderedFeederThatIsSeenToOpenWithNoCommandHasAnUnknownCause) 
               ElementsAre(Field(&StoredOpening::cause, std::nullopt)));
 }
 
+class JournalledPickup : public Statements {
+ protected:
+  void send_trip(const TripRecord& trip) {
+    send_to_controllers(get_substation(trip.actuator.get_feeder()),
+                        Confirmation{{}, {trip}, get_now()});
+    run_for(300ms);
+  }
+
+  static TripRecord make_stage_trip(FeederId feeder, TimePoint time, TripEvidence evidence) {
+    return {.actuator = feeder,
+            .cause = TripCause::underfrequency,
+            .commanded_at = time,
+            .load_mw = 5,
+            .evidence = evidence};
+  }
+
+  bool is_acknowledged(const TripRecord& trip) {
+    return std::ranges::any_of(nodes[get_leader()].record.get_messages<Acknowledgement>(),
+                               [&](const Acknowledgement& sent) {
+                                 return std::ranges::count(sent.trips, trip) > 0;
+                               });
+  }
+};
+
+TEST_F(JournalledPickup, IsOneTripWithItsCommandInEitherOrder) {
+  const TimePoint due_at = get_now() - 1s;
+  const TripRecord first = make_stage_trip(3, due_at + 15ms, TripEvidence::command);
+  const TripRecord second = make_stage_trip(4, due_at + 16ms, TripEvidence::command);
+  const TripRecord pickup = make_stage_trip(3, due_at, TripEvidence::pickup);
+  for (const TripRecord& trip :
+       {first, pickup, make_stage_trip(4, due_at, TripEvidence::pickup), second}) {
+    send_trip(trip);
+  }
+  EXPECT_THAT(*get_history().other_trips, ElementsAre(first, second));
+  EXPECT_TRUE(is_acknowledged(pickup));
+}
+
+TEST_F(JournalledPickup, IsNoTripIfAnEventOpenedTheFeeder) {
+  event = trip_contingency(find_large_contingency());
+  const TimePoint commanded_at = get_now();
+  run_for(400ms);
+  send_trip({targets[0], event.id, event.table.version, TripCause::table, TripOutcome::tripped,
+             commanded_at, 5});
+  send_trip(make_stage_trip(targets[0], commanded_at + 50ms, TripEvidence::pickup));
+  EXPECT_THAT(*get_history().other_trips, IsEmpty());
+}
+
+TEST_F(JournalledPickup, IsATripOfItsOwnAfterAnEarlierOpening) {
+  send_trip(make_stage_trip(3, get_now(), TripEvidence::command));
+  run_for(5s);
+  send_trip(make_stage_trip(3, get_now(), TripEvidence::pickup));
+  EXPECT_THAT(*get_history().other_trips, SizeIs(2));
+}
+
 }  // namespace
 }  // namespace ras

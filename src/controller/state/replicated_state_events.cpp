@@ -46,6 +46,32 @@ bool contains_trip(const std::vector<TripRecord>& trips, const TripRecord& trip)
   return std::ranges::binary_search(trips, get_trip_key(trip), {}, get_trip_key);
 }
 
+/// A feeder that trips this close to the end of a stage's delay does not also trip on that stage.
+constexpr Duration pickup_window = 1s;
+
+/// Whether commanded is a record of the opening that pickup's substation has found at its start.
+bool supersedes_pickup(const TripRecord& commanded, const TripRecord& pickup) {
+  return pickup.evidence == TripEvidence::pickup && commanded.evidence == TripEvidence::command &&
+         commanded.actuator == pickup.actuator && commanded.outcome == TripOutcome::tripped &&
+         commanded.commanded_at >= pickup.commanded_at - pickup_window;
+}
+
+/// A slow disk can keep a pickup in the journal after the feeder's trip has been stored.
+bool is_superseded(const History& history, std::span<const TripRecord> other_trips,
+                   const TripRecord& trip) {
+  if (trip.evidence != TripEvidence::pickup) {
+    return false;
+  }
+  const auto supersedes_trip = [&](const TripRecord& other) {
+    return supersedes_pickup(other, trip);
+  };
+  return std::ranges::any_of(other_trips, supersedes_trip) ||
+         std::ranges::any_of(history.events, [&](const EventPointer& event) {
+           return !event->record.id.is_test &&
+                  std::ranges::any_of(event->trips, supersedes_trip, &StoredTrip::trip);
+         });
+}
+
 /// Whether the episode of previous, with the events that it carries, is all of the prefix before
 /// its last event. An episode that was kept can lack a late event.
 bool is_prefix_continued(const StoredEvent& previous, const EventPrefix& prefix,
@@ -128,7 +154,7 @@ std::optional<EventId> revise_events(std::span<EventPointer> events, TimePoint c
 
 bool ReplicatedState::has_trip(const TripRecord& trip) const {
   if (!trip.event) {
-    return contains_trip(*history_.other_trips, trip);
+    return contains_trip(*history_.other_trips, trip) || is_superseded(history_, *history_.other_trips, trip);
   }
   const EventPointer event = history_.find_event(*trip.event);
   return event && is_redundant(event->trips, {trip});
@@ -343,7 +369,14 @@ void ReplicatedState::revise_contradicted_versions(TimePoint detected_from) {
 void ReplicatedState::store_other_trips(std::span<const StoredTrip> trips, StateChanges& changes) {
   std::vector<TripRecord> updated = *history_.other_trips;
   for (const StoredTrip& added : trips) {
-    if (!contains_trip(updated, added.trip)) {
+    if (!contains_trip(updated, added.trip) && !is_superseded(history_, updated, added.trip)) {
+      // A follower can forward the record of a command after the restarted substation's pickup.
+      const auto is_replaced = [&](const TripRecord& stored) {
+        return supersedes_pickup(added.trip, stored) &&
+               added.trip.commanded_at <= stored.commanded_at + pickup_window;
+      };
+      std::erase_if(updated, is_replaced);
+      std::erase_if(changes.trips, is_replaced);
       updated.insert(std::ranges::upper_bound(updated, get_trip_key(added.trip), {}, get_trip_key),
                      added.trip);
       changes.trips.push_back(added.trip);

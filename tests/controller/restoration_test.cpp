@@ -708,7 +708,8 @@ TEST_F(Restorations, FeederThatClosesLateStaysAvailable) {
 class RestartDuringSteps : public Restorations {
  protected:
   /// Restarts all controllers after the first step, and repeats the restoration. Returns the load
-  /// that is closed 14 s later, as a multiple of that step. The frequency alternates between 49.8 Hz and noise_hz above that.
+  /// that is closed 14 s later, as a multiple of that step. The frequency alternates between 49.8
+  /// Hz and noise_hz above that.
   double measure_closed_step_count(float noise_hz) {
     const std::vector<FeederId> feeders = execute(get_leader(), ShedManually{200, 0}).feeders;
     execute_orders_for(9s);

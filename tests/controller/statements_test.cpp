@@ -186,10 +186,9 @@ class JournalledPickup : public Statements {
   }
 
   bool is_acknowledged(const TripRecord& trip) {
-    return std::ranges::any_of(nodes[get_leader()].record.get_messages<Acknowledgement>(),
-                               [&](const Acknowledgement& sent) {
-                                 return std::ranges::count(sent.trips, trip) > 0;
-                               });
+    return std::ranges::any_of(
+        nodes[get_leader()].record.get_messages<Acknowledgement>(),
+        [&](const Acknowledgement& sent) { return std::ranges::count(sent.trips, trip) > 0; });
   }
 };
 

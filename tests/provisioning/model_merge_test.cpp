@@ -7,6 +7,8 @@
 #include "admin/provisioning/mapping_update.hpp"
 #include "arming/compute_table.hpp"
 #include "arming/local_default/compute_default.hpp"
+#include "grid/ac/ac_power_flow.hpp"
+#include "grid/ac_data.hpp"
 #include "grid/change/model_difference.hpp"
 #include "grid/change/node_equipment.hpp"
 #include "grid/detector_sites.hpp"
@@ -51,6 +53,68 @@ TEST_F(ModelMerge, AFeederThatMovesGetsANewIdAndItsOldOneWhenItReturns) {
     EXPECT_EQ(summarize_changes(returned), "");
     EXPECT_TRUE(returned.feeders.at(model.feeders.size()).is_retired);
     EXPECT_EQ(compute_equipment_digests(returned), compute_equipment_digests(model));
+  }
+}
+
+TEST_F(ModelMerge, BranchesThatAFileListsFromTheirOtherEndsKeepTheirIdsAndContingencies) {
+  GridModel current = model;
+  for (std::size_t index = 0; index < current.branches.size(); ++index) {
+    current.branches[index].asset_key = fmt::format("circuit {}", index);
+  }
+  proposed = current;
+  for (Branch& branch : proposed.branches) {
+    std::swap(branch.from_bus, branch.to_bus);
+  }
+  EXPECT_EQ(format_grid(merge_model(current, proposed)), format_grid(current));
+}
+
+TEST(ModelMatch, AReversedBranchWithoutAKeyIsNewOnlyBesideTheOneInService) {
+  const GridModel current{.zones = {{"Zone"}},
+                          .substations = {{"Plant"}, {"City"}},
+                          .buses = {{0}, {1}},
+                          .branches = {{0, 1}}};
+  GridModel proposed = current;
+  proposed.branches = {{1, 0}};
+  EXPECT_EQ(match_models(current, proposed).branches, IdMap{0});
+  proposed.branches = {{1, 0}, {0, 1}};
+  EXPECT_EQ(match_models(current, proposed).branches, (IdMap{1, 0}));
+}
+
+/// Two parallel transformers feed a load at bus 1, whose substation is load_substation.
+GridModel make_transformer_grid(SubstationId load_substation) {
+  GridModel model{.zones = {{"Zone"}},
+                  .substations = {{"Plant"}, {"City"}},
+                  .buses = {{0, "1"}, {load_substation, "2"}},
+                  .branches = {{.to_bus = 1, .reactance_pu = 0.1, .asset_key = "1_2_1"},
+                               {.to_bus = 1, .reactance_pu = 0.2, .asset_key = "1_2_2"}},
+                  .generators = {{.output_mw = 80, .capacity_mw = 200, .participation = 1}},
+                  .feeders = {{.name = "Mill", .bus = 1, .load_mw = 80}}};
+  model.ac = std::make_shared<const AcData>(
+      AcData{.buses = {{}, {.load_mw = 80, .load_mvar = 20}},
+             .branches = {{}, {0.02, 0.1, 1.05, AcEndShunts{0.01, -0.03, 0, 0.02}}},
+             .generators = {{1, -500, 500}}});
+  return model;
+}
+
+std::array<Complex, 2> solve_second_branch_mva(const GridModel& model) {
+  const Topology topology(model);
+  const AcInputs inputs(model, topology, std::vector{80.0}, std::vector{80.0});
+  return AcPowerFlow(model, topology).solve(inputs).value().flows_mva[1];
+}
+
+TEST(ModelMatch, ATransformerWithExchangedWindingsKeepsItsDirectionAndHasTheFilesFlows) {
+  for (const SubstationId load_substation : {0, 1}) {
+    const GridModel current = make_transformer_grid(load_substation);
+    GridModel proposed = current;
+    std::swap(proposed.branches[1].from_bus, proposed.branches[1].to_bus);
+    proposed.branches[1].phase_shift_rad = 0.05;
+    const GridModel successor = merge_model(current, proposed);
+    ASSERT_THAT(successor.branches, testing::SizeIs(2));
+    EXPECT_EQ(successor.branches[1].from_bus, 0);
+    const auto expected_mva = solve_second_branch_mva(proposed);
+    const auto flows_mva = solve_second_branch_mva(successor);
+    EXPECT_LT(std::abs(flows_mva[0] - expected_mva[1]), 1e-3);
+    EXPECT_LT(std::abs(flows_mva[1] - expected_mva[0]), 1e-3);
   }
 }
 

@@ -51,7 +51,8 @@ std::optional<std::string_view> find_stop_reason(const ControllerContext& contex
   }
   // A leader of the previous release sets no count.
   const bool is_count_expected = context.get_history().format_level >= FormatLevel::level_1;
-  if (command.id <= context.command_count_at_cold_start.value_or(is_count_expected ? command.id : 0)) {
+  if (command.id <=
+      context.command_count_at_cold_start.value_or(is_count_expected ? command.id : 0)) {
     return "a restart of all controllers has ended the restoration";
   }
   if (!command.outcome.stop_reason.empty()) {

@@ -154,7 +154,8 @@ std::optional<EventId> revise_events(std::span<EventPointer> events, TimePoint c
 
 bool ReplicatedState::has_trip(const TripRecord& trip) const {
   if (!trip.event) {
-    return contains_trip(*history_.other_trips, trip) || is_superseded(history_, *history_.other_trips, trip);
+    return contains_trip(*history_.other_trips, trip) ||
+           is_superseded(history_, *history_.other_trips, trip);
   }
   const EventPointer event = history_.find_event(*trip.event);
   return event && is_redundant(event->trips, {trip});

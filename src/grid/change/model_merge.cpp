@@ -8,6 +8,7 @@
 #include "base/errors.hpp"
 #include "grid/ac_data.hpp"
 #include "grid/asset_keys.hpp"
+#include "grid/change/branch_direction.hpp"
 #include "grid/change/feeder_matching.hpp"
 #include "grid/measurement_points.hpp"
 #include "grid/retirement.hpp"
@@ -155,6 +156,20 @@ void repair_retired_elements(GridModel& model) {
   }
 }
 
+/// model has the IDs of current. Its buses can have been renumbered within their substations.
+void keep_branch_directions(const GridModel& current, GridModel& model) {
+  std::vector<std::size_t> reversed;
+  for (std::size_t id = 0; id < current.branches.size(); ++id) {
+    const Branch& before = current.branches[id];
+    const Branch& after = model.branches[id];
+    if (model.buses[after.from_bus].substation != current.buses[before.from_bus].substation ||
+        (after.from_bus == before.to_bus && after.to_bus == before.from_bus)) {
+      reversed.push_back(id);
+    }
+  }
+  reverse_branches(reversed, model);
+}
+
 GridModel make_successor(const GridModel& current, const IdMaps& ids, GridModel model) {
   if (model.frequency.nominal_hz != current.frequency.nominal_hz) {
     throw InputError("frequency.nominal_hz is {}, but the scheme runs at {}",
@@ -178,6 +193,7 @@ GridModel make_successor(const GridModel& current, const IdMaps& ids, GridModel 
                      data.generators);
     model.ac = std::make_shared<const AcData>(std::move(data));
   }
+  keep_branch_directions(current, model);
   // apply_retirements takes out the sites that watch something.
   model.retired_detector_sites.resize(model.detector_sites.size());
   std::iota(model.retired_detector_sites.begin(), model.retired_detector_sites.end(), 0);
@@ -211,30 +227,35 @@ IdMaps match_models(const GridModel& current, const GridModel& proposed) {
     return match_elements(current, proposed, ids.substations, list, describe);
   };
   // Keys take the place of positions, unless one of the models has none.
-  const auto match_with_keys = [&](auto list, const auto& describe) {
-    const bool uses_keys = has_asset_keys(current.*list) && has_asset_keys(proposed.*list);
-    return match(list, [&](const GridModel& model, const auto& element) {
-      return uses_keys && !element.asset_key.empty()
-                 ? fmt::format("{} with the asset_key '{}'", describe(model, element),
-                               element.asset_key)
-                 : describe(model, element);
-    });
+  const auto match_with_keys = [&](const GridModel& listed, auto list, const auto& describe) {
+    const bool uses_keys = has_asset_keys(current.*list) && has_asset_keys(listed.*list);
+    return match_elements(current, listed, ids.substations, list,
+                          [&](const GridModel& model, const auto& element) {
+                            return uses_keys && !element.asset_key.empty()
+                                       ? fmt::format("{} with the asset_key '{}'",
+                                                     describe(model, element), element.asset_key)
+                                       : describe(model, element);
+                          });
   };
   ids.zones =
       match(&GridModel::zones, [](const GridModel&, const Zone& zone) { return zone.name; });
   ids.substations = match(&GridModel::substations, [](const GridModel&, const Substation& item) {
     return fmt::format("substations named '{}'", item.name);
   });
-  ids.buses = match_with_keys(&GridModel::buses, [](const GridModel& model, const Bus& bus) {
-    return model.substations[bus.substation].name;
-  });
-  ids.branches =
-      match_with_keys(&GridModel::branches, [](const GridModel& model, const Branch& branch) {
+  ids.buses =
+      match_with_keys(proposed, &GridModel::buses, [](const GridModel& model, const Bus& bus) {
+        return model.substations[bus.substation].name;
+      });
+  GridModel aligned{
+      .substations = proposed.substations, .buses = proposed.buses, .branches = proposed.branches};
+  reverse_branches(list_reversed_branches(current, proposed, ids.substations), aligned);
+  ids.branches = match_with_keys(
+      aligned, &GridModel::branches, [](const GridModel& model, const Branch& branch) {
         return fmt::format("branches from '{}' to '{}'", get_bus_name(model, branch.from_bus),
                            get_bus_name(model, branch.to_bus));
       });
-  ids.generators =
-      match_with_keys(&GridModel::generators, [](const GridModel& model, const Generator& unit) {
+  ids.generators = match_with_keys(
+      proposed, &GridModel::generators, [](const GridModel& model, const Generator& unit) {
         return fmt::format("generators at '{}'", get_bus_name(model, unit.bus));
       });
   ids.feeders = match_feeders(current, proposed, ids.substations);

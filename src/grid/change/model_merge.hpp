@@ -14,9 +14,9 @@ namespace ras {
 /// | element | is identified by |
 /// | zone, substation | its name |
 /// | feeder | its substation, and its name or its asset key (feeder_matching.hpp) |
-/// | branch | its from and to substations, and its position among the branches with the same |
-/// | generator, bus, detector site | its substation, and its position among those there |
-/// | contingency | its branch or generator |
+/// | branch | its two substations, and its position among those between them (branch_direction.hpp)
+/// | | generator, bus, detector site | its substation, and its position among those there | |
+/// contingency | its branch or generator |
 ///
 /// Throws InputError if that is ambiguous.
 GridModel merge_model(const GridModel& current, const GridModel& proposed);

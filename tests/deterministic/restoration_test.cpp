@@ -25,7 +25,7 @@ step = [
 
 TEST(Restoration, OneAcceptedRequestClosesEveryFeederDespitePacketLoss) {
   auto result = simulate_scenario(parse_scenario(R"(
-duration_s = 25
+duration_s = 30
 grid = {substations = 60, zones = 6, feeders = 300, contingencies = 20}
 system = {telemetry_per_s = 1500}
 step = [

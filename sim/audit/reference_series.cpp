@@ -32,8 +32,8 @@ std::int64_t ReferenceTable::convert_to_units(std::int64_t power_kw) const {
   return unit_w_ > 0 && power_kw > 0 ? (1000 * power_kw - 1) / unit_w_ + 1 : 0;
 }
 
-ReferenceTable::RuleInputs ReferenceTable::split_events(
-    const std::vector<RuleEvent>& events) const {
+ReferenceTable::RuleInputs ReferenceTable::split_events(const std::vector<RuleEvent>& events,
+                                                        std::ptrdiff_t relieved_count) const {
   const Contingency unknown;
   const auto get_rule = [&](ContingencyId id) -> const Contingency& {
     return id < contingencies_.size() ? contingencies_[id] : unknown;
@@ -42,6 +42,9 @@ ReferenceTable::RuleInputs ReferenceTable::split_events(
   std::int64_t surplus_kw = 0;
   std::map<ContingencyId, std::vector<LevelSeries>> elements;
   for (const RuleEvent& event : events) {
+    if (event.step.is_commanded) {
+      continue;
+    }
     surplus_kw = std::max(surplus_kw, event.step.manual_shed_kw);
     const Contingency& rule = get_rule(event.contingency);
     const bool is_opening = !event.step.remaining_kw;
@@ -60,6 +63,9 @@ ReferenceTable::RuleInputs ReferenceTable::split_events(
     }
     series.add_level(event);
   }
+  const ContingencySet relieved(
+      inputs.members.begin(),
+      inputs.members.begin() + std::min(relieved_count, std::ssize(inputs.members)));
   for (const auto& [id, list] : elements) {
     const Contingency& rule = get_rule(id);
     for (const LevelSeries& series : list) {
@@ -73,6 +79,7 @@ ReferenceTable::RuleInputs ReferenceTable::split_events(
       std::int64_t supply = 0;
       if (!series.is_member && rule.power_kw > 0) {
         supply = rule.supply * std::min(start_kw - lowest_kw, rule.power_kw) / rule.power_kw;
+        supply -= std::min(supply, units_.sum_own_supply(relieved, id));
       }
       const std::int64_t confirmed_kw =
           std::min<std::int64_t>(start_kw, series.first.step.witness_kw) - lowest_kw;

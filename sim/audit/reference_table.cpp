@@ -260,11 +260,13 @@ std::pair<FeederSet, ContingencySet> ReferenceTable::evaluate_events(
   std::int64_t withheld_depth = 0;
   std::int64_t max_depth = 0;
   for (std::size_t count = 1; count <= events.size(); ++count) {
-    if (uses_running_maximum_ ? events[count - 1].is_recovery() : count < events.size()) {
+    if (uses_running_maximum_
+            ? events[count - 1].is_recovery() || events[count - 1].step.is_commanded
+            : count < events.size()) {
       continue;
     }
-    const auto [members, other_supply, known_surplus, has_late_member] =
-        split_events({events.begin(), events.begin() + static_cast<std::ptrdiff_t>(count)});
+    const auto [members, other_supply, known_surplus, has_late_member] = split_events(
+        {events.begin(), events.begin() + static_cast<std::ptrdiff_t>(count)}, relieved_count);
     const ContingencySet all = units_.drop_commanded_losses(members);
     if (!uses_running_maximum_) {
       for (relieved_count = std::ssize(members);

@@ -25,6 +25,8 @@ struct StepDetails {
   std::optional<std::int32_t> remaining_kw;
   std::int32_t witness_kw = 0;
   std::int64_t manual_shed_kw = 0;
+  /// It has commanded_by.
+  bool is_commanded = false;
 };
 
 /// An event as the rule takes it.
@@ -92,7 +94,9 @@ class ReferenceTable {
   };
 
   /// reference_series.cpp has these two.
-  RuleInputs split_events(const std::vector<RuleEvent>& events) const;
+  /// The first relieved_count members have tripped their units.
+  RuleInputs split_events(const std::vector<RuleEvent>& events,
+                          std::ptrdiff_t relieved_count = PTRDIFF_MAX) const;
   std::int64_t convert_to_units(std::int64_t power_kw) const;
   /// The feeders, and the members that get their relief.
   std::pair<FeederSet, ContingencySet> evaluate_events(const std::vector<RuleEvent>& events) const;

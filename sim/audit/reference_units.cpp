@@ -15,27 +15,37 @@ ReferenceUnits::ReferenceUnits(const nlohmann::json& table)
   for (const nlohmann::json& item : units) {
     Unit& unit =
         units_[UnitId{read_index(item.at("generator"), "generator", generator_mw_.size())}];
-    unit = {item.at("output_kw"), item.at("supply"), item.at("loss"),
-            read_optional<ContingencyId>(item, "contingency")};
-    if (unit.contingency) {
-      unit.own_loss = rules.at(*unit.contingency).at("loss");
-      for (const nlohmann::json& credit : rules.at(*unit.contingency).at("credits")) {
-        unit.own_credit += credit.at("amount").get<std::int64_t>();
+    unit = {item.at("output_kw"), item.at("supply"), item.at("loss")};
+    std::set<ContingencyId> visited;
+    for (auto own = read_optional<ContingencyId>(item, "contingency");
+         own && visited.insert(*own).second;
+         own = read_optional<ContingencyId>(rules.at(*own), "radial_line")) {
+      if (rules.at(*own).at("loss") > 0) {
+        unit.own_contingencies.push_back(*own);
       }
     }
   }
-  for (const nlohmann::json& rule : rules) {
-    std::set<UnitId>& tripped = tripped_units_.emplace_back();
-    for (const std::size_t index : rule.value("units", std::vector<std::size_t>())) {
-      tripped.insert(units.at(index).at("generator").get<UnitId>());
+  for (const nlohmann::json& item : rules) {
+    Rule& rule = rules_.emplace_back(Rule{{}, item.at("loss"), 0, item.value("source_count", 1)});
+    for (const nlohmann::json& credit : item.at("credits")) {
+      rule.credit += credit.at("amount").get<std::int64_t>();
+    }
+    for (const std::size_t index : item.value("units", std::vector<std::size_t>())) {
+      rule.units.insert(units.at(index).at("generator").get<UnitId>());
     }
   }
+}
+
+std::optional<ContingencyId> ReferenceUnits::Unit::find_loss(const Members& members) const {
+  const auto own = std::find_if(own_contingencies.rbegin(), own_contingencies.rend(),
+                                [&](ContingencyId id) { return members.contains(id); });
+  return own == own_contingencies.rend() ? std::nullopt : std::optional(*own);
 }
 
 std::set<UnitId> ReferenceUnits::select_units(const Members& members) const {
   std::set<UnitId> selected;
   for (const ContingencyId id : members) {
-    selected.insert(tripped_units_[id].begin(), tripped_units_[id].end());
+    selected.insert(rules_[id].units.begin(), rules_[id].units.end());
   }
   return selected;
 }
@@ -52,9 +62,9 @@ std::int64_t ReferenceUnits::sum_units(const Members& members, const Function& g
 bool ReferenceUnits::has_shared_unit(const Members& members) const {
   std::int64_t use_count = 0;
   for (const ContingencyId id : members) {
-    use_count += std::ssize(tripped_units_[id]);
+    use_count += std::ssize(rules_[id].units);
   }
-  return use_count > sum_units(members, [&](const Unit& unit) { return !unit.is_lost(members); });
+  return use_count > sum_units(members, [&](const Unit& unit) { return !unit.find_loss(members); });
 }
 
 bool ReferenceUnits::exceeds_cap(const Members& members) const {
@@ -69,14 +79,15 @@ std::pair<std::vector<ContingencyId>, std::ptrdiff_t> ReferenceUnits::drop_comma
   for (std::ptrdiff_t position = 0; const ContingencyId id : members) {
     const bool is_relieved = position++ < relieved_count;
     const auto known = std::span(members).first(std::max(position, relieved_count));
-    if (std::ranges::none_of(commanded,
-                             [&](UnitId unit) { return units_.at(unit).is_lost({id}); }) ||
+    if (std::ranges::count_if(
+            commanded, [&](UnitId unit) { return units_.at(unit).find_loss({id}).has_value(); }) <
+            rules_[id].source_count ||
         std::ranges::count(known, id) > 1) {
       kept.push_back(id);
       kept_count += is_relieved ? 1 : 0;
     }
     if (is_relieved) {
-      commanded.insert(tripped_units_[id].begin(), tripped_units_[id].end());
+      commanded.insert(rules_[id].units.begin(), rules_[id].units.end());
     }
   }
   return {kept, kept_count};
@@ -86,22 +97,34 @@ std::int64_t ReferenceUnits::sum_own_losses(ContingencyId line) const {
   return sum_units({line}, std::mem_fn(&Unit::loss));
 }
 
+std::int64_t ReferenceUnits::sum_losses_beyond(const Members& members,
+                                               std::int64_t Rule::*limit) const {
+  std::int64_t total = sum_units(members, std::mem_fn(&Unit::loss));
+  for (const ContingencyId id : std::set(members.begin(), members.end())) {
+    total -= std::min(rules_[id].*limit, sum_units(members, [&](const Unit& unit) {
+                        return unit.find_loss(members) == id ? unit.loss : 0;
+                      }));
+  }
+  return total;
+}
+
 std::int64_t ReferenceUnits::sum_added_losses(const Members& members) const {
-  return sum_units(members, [&](const Unit& unit) {
-    return unit.loss - (unit.is_lost(members) ? unit.own_loss : 0);
-  });
+  return empty() ? 0 : sum_losses_beyond(members, &Rule::loss);
 }
 
 std::int64_t ReferenceUnits::sum_max_credits(const Members& members) const {
-  return sum_units(members, [&](const Unit& unit) {
-    return unit.loss - (unit.is_lost(members) ? unit.own_credit : 0);
-  });
+  return empty() ? 0 : sum_losses_beyond(members, &Rule::credit);
+}
+
+std::int64_t ReferenceUnits::sum_own_supply(const Members& members, ContingencyId own) const {
+  return sum_units(members,
+                   [&](const Unit& unit) { return unit.find_loss({own}) ? unit.supply : 0; });
 }
 
 std::int64_t ReferenceUnits::sum_assured_supply(const Members& members) const {
   std::int64_t largest = 0;
   const std::int64_t total = sum_units(members, [&](const Unit& unit) {
-    const std::int64_t supply = unit.is_lost(members) ? 0 : unit.supply;
+    const std::int64_t supply = unit.find_loss(members) ? 0 : unit.supply;
     largest = std::max(largest, supply);
     return supply;
   });

@@ -35,6 +35,8 @@ class ReferenceUnits {
   std::int64_t sum_added_losses(const Members& members) const;
   std::int64_t sum_max_credits(const Members& members) const;
   std::int64_t sum_assured_supply(const Members& members) const;
+  /// Of the members' units that have the own contingency.
+  std::int64_t sum_own_supply(const Members& members, ContingencyId own) const;
 
   double get_output_mw(UnitId unit) const { return generator_mw_.at(get_generator_index(unit)); }
 
@@ -43,22 +45,28 @@ class ReferenceUnits {
     std::int64_t output_kw = 0;
     std::int64_t supply = 0;
     std::int64_t loss = 0;
-    /// With the loss and the total credit of that contingency.
-    std::optional<ContingencyId> contingency;
-    std::int64_t own_loss = 0;
-    std::int64_t own_credit = 0;
+    /// Nearest first, and only those with a loss.
+    std::vector<ContingencyId> own_contingencies;
 
-    bool is_lost(const Members& members) const {
-      return contingency && own_loss > 0 && members.contains(*contingency);
-    }
+    /// The member by which it is lost.
+    std::optional<ContingencyId> find_loss(const Members& members) const;
   };
+  struct Rule {
+    std::set<UnitId> units;
+    std::int64_t loss = 0;
+    std::int64_t credit = 0;
+    std::int64_t source_count = 1;
+  };
+
+  /// The loss of the members' units, less what each member loses of that, up to its limit.
+  std::int64_t sum_losses_beyond(const Members& members, std::int64_t Rule::*limit) const;
 
   template <typename Function>
   std::int64_t sum_units(const Members& members, const Function& get_amount) const;
 
   std::map<UnitId, Unit> units_;
   /// By contingency.
-  std::vector<std::set<UnitId>> tripped_units_;
+  std::vector<Rule> rules_;
   std::int64_t cap_kw_;
   std::vector<double> generator_mw_;
 };

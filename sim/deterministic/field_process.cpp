@@ -20,7 +20,8 @@ void FieldProcess::start_program(DiskContent disk) {
   } else {
     node_ = std::make_unique<SubstationNode>(
         id_, world_.layout, world_.model.substations[id_.index].zone,
-        world_.substation_feeders[id_.index], default_image, files_, read_clocks());
+        world_.substation_feeders[id_.index], default_image, files_, read_clocks(),
+        world_.substation_units[id_.index]);
   }
   node_->defer_table_decoding();
 }

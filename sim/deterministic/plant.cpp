@@ -264,6 +264,9 @@ void Plant::step_load(double percent) {
 }
 
 void Plant::execute_command(const BreakerCommand& command) {
+  if (command.actuator.is_unit()) {
+    return execute_unit_command(command);
+  }
   nlohmann::json record = describe_command(command, world_.get_time());
   world_.scheduler.schedule_after(breaker_time_, [=, this]() mutable {
     const FeederId feeder = command.actuator.get_feeder();

@@ -30,8 +30,6 @@ class Plant {
   void set_jammed_feeders(const std::set<FeederId>& feeders) { jammed_feeders_ = feeders; }
   void execute_command(const BreakerCommand& command);
   void set_jammed_units(const UnitSet& units) { jammed_units_ = {units.begin(), units.end()}; }
-  /// The command's feeder is unused. A unit obeys whether or not it is registered.
-  void execute_unit_command(UnitId unit, const BreakerCommand& command);
 
   /// Gives the scheme's ID to the loss that a detector reports, unless it has one.
   void name_loss(const EventRecord& report);
@@ -63,6 +61,8 @@ class Plant {
   void publish_points(NodeId node, std::span<const PointId> points);
   /// Returns whether it moved.
   bool move_breaker(FeederId feeder, bool is_closed);
+  /// A unit obeys whether or not it is registered.
+  void execute_unit_command(const BreakerCommand& command);
   void open_unit(UnitId unit);
   double measure_min_frequency_hz();
   void publish_low_frequency();

@@ -51,6 +51,7 @@ class World {
   const GridModel& model;
   const AddressPlan plan;
   const SchemeLayout layout;
+  const std::vector<std::vector<UnitConfig>> substation_units = group_units_by_substation(model);
   const std::vector<std::vector<FeederConfig>> substation_feeders =
       group_feeders_by_substation(model);
   const Settings initial_settings;

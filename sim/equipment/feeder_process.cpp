@@ -37,7 +37,8 @@ class FeederBay {
       : shared_(shared),
         substation_(substation),
         port_(station_lan.link, drop_counts_, goose::max_pdus_per_datagram),
-        breakers_(station_lan.publications, shared, substation, config.record_directory),
+        inputs_(station_lan.publications),
+        breakers_(shared, substation, config.record_directory),
         units_(shared, substation, config.record_directory) {
     for (const Subscription& subscription : station_lan.subscriptions) {
       meters_.push_back({MeasurementBlock(subscription, config.seed)});
@@ -51,9 +52,6 @@ class FeederBay {
     const TimePoint now = read_wall_clock();
     for (Meter& meter : meters_) {
       meter.credit += get_rate_per_s(meter) * to_seconds(std::min(elapsed, max_catch_up));
-      if (meter.credit < 1 && has_position_changed(meter)) {
-        queue_measurement(meter, now);
-      }
       for (; meter.credit >= 1; --meter.credit) {
         queue_measurement(meter, now);
       }
@@ -74,19 +72,30 @@ class FeederBay {
 
   /// A breaker reports once, at once. Its regular messages serve as the retransmissions.
   void handle_commands() {
-    moved_feeders_.clear();
     for (const goose::ReceivedPdu& message : port_.receive_messages()) {
-      breakers_.handle_message(message, moved_feeders_);
-      units_.handle_message(message);
+      for (const ReceivedCommand& received : inputs_.read_commands(message)) {
+        if (received.command.actuator.is_unit()) {
+          units_.handle_command(received);
+        } else {
+          breakers_.handle_command(received);
+        }
+      }
     }
     const TimePoint now = read_wall_clock();
     for (Meter& meter : meters_) {
-      const PointId point = meter.block.get_points().front().point;
-      if (point.kind == PointKind::feeder && std::ranges::count(moved_feeders_, point.index) > 0) {
+      if (has_position_changed(meter, now)) {
         queue_measurement(meter, now);
       }
     }
     port_.flush_messages();
+    positions_sent_at_ = now;
+  }
+
+  /// Until handle_commands must report that a unit has opened; at most max_wait.
+  Duration compute_timeout(Duration max_wait) const {
+    const TimePoint opens_at = units_.find_next_opening(positions_sent_at_);
+    return opens_at == no_deadline ? max_wait
+                                   : std::clamp(opens_at - read_wall_clock(), 0us, max_wait);
   }
 
   void write_records() {
@@ -123,10 +132,12 @@ class FeederBay {
 
   PointSample read_point(PointId point, TimePoint now) const {
     const SharedPoint& state = shared_.get_point(point);
-    // The grid process follows a feeder's breaker one step later.
+    // The grid process follows a commanded breaker one step later.
+    const bool is_unit_open =
+        point.kind == PointKind::generator && units_.is_open_by_command(UnitId{point.index}, now);
     const bool is_closed = point.kind == PointKind::feeder
-                               ? shared_.get_feeders()[point.index].is_closed
-                               : state.is_closed;
+                               ? shared_.get_feeders()[point.index].is_closed.load()
+                               : state.is_closed && !is_unit_open;
     return {.point = point,
             .value = is_closed ? state.value.load() : 0,
             .is_closed = is_closed,
@@ -140,11 +151,11 @@ class FeederBay {
                     : std::nullopt};
   }
 
-  bool has_position_changed(const Meter& meter) const {
+  bool has_position_changed(const Meter& meter, TimePoint now) const {
     std::uint64_t open_mask = meter.open_mask;
     return std::ranges::any_of(meter.block.get_points(), [&](const PointMapping& mapping) {
       const bool was_open = (std::exchange(open_mask, open_mask >> 1U) & 1U) != 0;
-      return read_point(mapping.point, {}).is_closed == was_open;
+      return read_point(mapping.point, now).is_closed == was_open;
     });
   }
 
@@ -164,10 +175,11 @@ class FeederBay {
   SubstationId substation_;
   StationDropCounts drop_counts_{};
   goose::Port port_;
+  CommandInputs inputs_;
   BreakerPanel breakers_;
   UnitPanel units_;
   std::vector<Meter> meters_;
-  std::vector<FeederId> moved_feeders_;
+  TimePoint positions_sent_at_{};
 };
 
 }  // namespace
@@ -196,10 +208,11 @@ int run_feeder(const std::filesystem::path& config_file, SubstationId substation
       continue;
     }
     pollfd input{.fd = bay.get_descriptor(), .events = POLLIN};
-    const timespec timeout = to_timespec(next_tick - now);
+    const Duration wait_time = bay.compute_timeout(next_tick - now);
+    const timespec timeout = to_timespec(wait_time);
     const int ready_count = ppoll(&input, 1, &timeout, nullptr);
     yield_if_background(thread_class);
-    if (ready_count > 0) {
+    if (ready_count > 0 || wait_time < next_tick - now) {
       bay.handle_commands();
     }
   }

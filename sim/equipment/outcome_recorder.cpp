@@ -103,9 +103,10 @@ nlohmann::json describe_run_down(TimePoint started_at, Duration duration, double
 
 nlohmann::json describe_command(const BreakerCommand& command, TimePoint received_at) {
   const bool is_trip = command.action == BreakerAction::trip;
-  nlohmann::json record = {{"time_us", to_microseconds(received_at)},
-                           {"feeder", command.actuator.get_feeder()},
-                           {"command", is_trip ? "trip" : "close"}};
+  nlohmann::json record = {
+      {"time_us", to_microseconds(received_at)},
+      {command.actuator.is_feeder() ? "feeder" : "actuator", command.actuator.index},
+      {"command", is_trip ? "trip" : "close"}};
   if (is_trip) {
     record["event_id"] = command.event ? nlohmann::json(to_string(*command.event)) : nullptr;
     record["version"] = command.version;

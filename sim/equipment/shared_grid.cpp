@@ -95,8 +95,6 @@ SharedGrid::SharedGrid(const GridModel& model)
   for (const TrippableUnit& registered : model.trippable_units) {
     const std::uint32_t index = get_generator_index(registered.generator);
     SharedUnit& unit = units_[index];
-    unit.is_registered = true;
-    unit.substation = model.buses[model.generators[index].bus].substation;
     unit.response_time = get_unit_response_time(model, registered.generator);
     unit.contingency = find_monitoring_contingency(model, registered.generator);
     unit.detector_site =

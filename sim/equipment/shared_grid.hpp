@@ -40,8 +40,6 @@ struct SharedFeeder {
 
 /// One for each generator.
 struct SharedUnit {
-  bool is_registered = false;
-  SubstationId substation = 0;
   Duration response_time{};
   /// A monitored unit opens through its SharedElement, and not through opens_at.
   std::optional<ContingencyId> contingency;

@@ -16,9 +16,7 @@ Duration get_unit_response_time(const GridModel& model, UnitId unit) {
 
 nlohmann::json describe_unit_command(const HandledUnitCommand& handled) {
   nlohmann::json record = describe_command(handled.command, handled.received_at);
-  record.erase("feeder");
-  record.update({{"actuator", handled.unit},
-                 {"kind", "unit_trip"},
+  record.update({{"kind", "unit_trip"},
                  {"substation", handled.substation},
                  {"operated", handled.has_operated},
                  {"step_mw", 0 - handled.output_mw},

@@ -13,9 +13,7 @@ namespace ras::sim {
 Duration get_unit_response_time(const GridModel& model, UnitId unit);
 
 struct HandledUnitCommand {
-  UnitId unit{};
   SubstationId substation = 0;
-  /// Its feeder is unused.
   BreakerCommand command;
   TimePoint received_at{};
   /// When the breaker opens, or would have.

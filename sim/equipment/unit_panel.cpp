@@ -1,58 +1,20 @@
 #include "sim/equipment/unit_panel.hpp"
 
-#include <fmt/format.h>
-
 #include <nlohmann/json.hpp>
-
-#include "net/goose/command_data_set.hpp"
 
 namespace ras::sim {
 
-ControlBlock make_unit_control_block(SubstationId substation) {
-  constexpr std::uint16_t app_id = 0x80FF;
-  return {fmt::format("S{}RAS/LLN0$GO$UnitTrip", substation),
-          fmt::format("S{}RAS/LLN0$UnitTrip", substation), app_id};
-}
-
 UnitPanel::UnitPanel(const SharedGrid& shared, SubstationId substation,
                      std::filesystem::path record_directory)
-    : shared_(shared),
-      substation_(substation),
-      record_directory_(std::move(record_directory)),
-      block_(make_unit_control_block(substation)) {
-  for (std::uint32_t index = 0; index < shared.get_units().size(); ++index) {
-    if (shared.get_units()[index].is_registered &&
-        shared.get_units()[index].substation == substation) {
-      units_.push_back(UnitId{index});
-    }
-  }
-}
+    : shared_(shared), substation_(substation), record_directory_(std::move(record_directory)) {}
 
-void UnitPanel::handle_message(const goose::ReceivedPdu& message) {
-  using goose::members_per_command;
-  const auto& [pdu, received_at, tag_size] = message;
-  if (pdu.reference != block_.reference || pdu.revision != block_.revision ||
-      !order_.is_newer(pdu, received_at) || !goose::decode_members(pdu.data, members_) ||
-      members_.size() != units_.size() * members_per_command) {
-    return;
-  }
-  order_.accept(pdu, received_at);
-  std::span<const goose::Member> members = members_;
-  for (const UnitId unit : units_) {
-    if (const auto command = read_command_members(0, members.first<members_per_command>())) {
-      handled_.push_back(apply_command(unit, *command, pdu.is_simulated, received_at));
-    }
-    members = members.subspan(members_per_command);
-  }
-}
-
-HandledUnitCommand UnitPanel::apply_command(UnitId unit, const BreakerCommand& command,
-                                            bool is_test, TimePoint received_at) {
+void UnitPanel::handle_command(const ReceivedCommand& received) {
+  const auto& [command, received_at, is_test] = received;
+  const UnitId unit = command.actuator.get_unit();
   const std::uint32_t index = get_generator_index(unit);
   SharedUnit& state = shared_.get_units()[index];
   const SharedPoint& point = shared_.get_point({PointKind::generator, index});
-  HandledUnitCommand handled{.unit = unit,
-                             .substation = substation_,
+  HandledUnitCommand handled{.substation = substation_,
                              .command = command,
                              .received_at = received_at,
                              .moved_at = received_at + state.response_time,
@@ -62,7 +24,30 @@ HandledUnitCommand UnitPanel::apply_command(UnitId unit, const BreakerCommand& c
   handled.has_operated = command.action == BreakerAction::trip && !is_test && !handled.is_expired &&
                          point.is_closed && !state.is_jammed &&
                          schedule_opening(state, handled.moved_at);
-  return handled;
+  if (handled.has_operated) {
+    opening_times_[unit] = handled.moved_at;
+  }
+  handled_.push_back(handled);
+}
+
+bool UnitPanel::is_open_by_command(UnitId unit, TimePoint now) const {
+  const auto opening = opening_times_.find(unit);
+  if (opening == opening_times_.end() || now < opening->second) {
+    return false;
+  }
+  // A restoration resets the time.
+  const SharedUnit& state = shared_.get_units()[get_generator_index(unit)];
+  return opening->second ==
+         (state.contingency ? shared_.get_elements()[*state.contingency].trips_at : state.opens_at)
+             .load();
+}
+
+TimePoint UnitPanel::find_next_opening(TimePoint time) const {
+  TimePoint next = no_deadline;
+  for (const auto& [unit, opens_at] : opening_times_) {
+    next = opens_at > time ? std::min(next, opens_at) : next;
+  }
+  return next;
 }
 
 // The relays of a monitored unit see its trip as they see any other loss.

@@ -1,17 +1,11 @@
 #pragma once
 
-#include "net/goose/data_set.hpp"
-#include "net/goose/message_order.hpp"
-#include "net/goose/port.hpp"
+#include "sim/equipment/command_inputs.hpp"
 #include "sim/equipment/record_file.hpp"
 #include "sim/equipment/shared_grid.hpp"
 #include "sim/equipment/unit_commands.hpp"
 
 namespace ras::sim {
-
-/// The control block to which a substation's unit breakers subscribe. Its data set has the members
-/// of goose/command_data_set.hpp for each of the substation's registered units, in ascending order.
-ControlBlock make_unit_control_block(SubstationId substation);
 
 /// The breakers of one substation's registered units. Like BreakerPanel, it remembers no event.
 class UnitPanel {
@@ -19,24 +13,24 @@ class UnitPanel {
   UnitPanel(const SharedGrid& shared, SubstationId substation,
             std::filesystem::path record_directory);
 
-  /// Schedules the opening of each unit that the message trips.
-  void handle_message(const goose::ReceivedPdu& message);
+  /// Schedules the opening of the unit, if the command trips it.
+  void handle_command(const ReceivedCommand& received);
+  /// Whether a command has opened the unit. The grid process follows one step later.
+  bool is_open_by_command(UnitId unit, TimePoint now) const;
+  /// The first commanded opening after the time, or no_deadline.
+  TimePoint find_next_opening(TimePoint time) const;
   /// Appends the commands handled so far to actuators.jsonl.
   void write_records();
 
  private:
-  HandledUnitCommand apply_command(UnitId unit, const BreakerCommand& command, bool is_test,
-                                   TimePoint received_at);
   /// Returns false if the unit is open or is about to open.
   bool schedule_opening(SharedUnit& unit, TimePoint time);
 
   const SharedGrid& shared_;
   SubstationId substation_;
   std::filesystem::path record_directory_;
-  ControlBlock block_;
-  UnitSet units_;
-  goose::MessageOrder order_;
-  std::vector<goose::Member> members_;
+  /// Of the last command that operated each unit.
+  std::map<UnitId, TimePoint> opening_times_;
   std::vector<HandledUnitCommand> handled_;
 };
 

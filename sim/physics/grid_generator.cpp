@@ -8,6 +8,7 @@
 #include "grid/grid_file.hpp"
 #include "grid/power_flow.hpp"
 #include "grid/scheme_design.hpp"
+#include "sim/physics/export_plants.hpp"
 #include "sim/physics/grid_layout.hpp"
 
 namespace ras::sim {
@@ -236,6 +237,7 @@ GridModel generate_grid(const GridSize& size, std::uint64_t seed) {
   for (ContingencyId id = 0; id < size.radial_tie_count; ++id) {
     add_radial_tie(layout.model, id, id % 2 == 0);
   }
+  add_export_plants(size.export_plant_count, layout.load_mw, layout.model);
   validate_grid(layout.model);
   return std::move(layout.model);
 }

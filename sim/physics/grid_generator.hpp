@@ -13,6 +13,8 @@ struct GridSize {
   std::uint32_t contingency_count = 300;
   /// The first so many interconnectors get a radial AC line each, which is a further contingency.
   std::uint32_t radial_tie_count = 0;
+  /// Each adds a substation, a feeder and contingencies: see physics/export_plants.hpp.
+  std::uint32_t export_plant_count = 0;
 };
 
 /// The result has exactly the given sizes and depends only on the arguments. Throws InputError,

@@ -81,7 +81,6 @@ GridModel build_grid(const Scenario& scenario) {
   for (const Step& step : scenario.steps) {
     check_step_ids(step, grid, scenario.controller_count);
   }
-  reject_trippable_units(grid, scenario.grid_location);
   return grid;
 }
 

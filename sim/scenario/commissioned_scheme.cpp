@@ -50,6 +50,15 @@ void replace_ems_with_nodes(CommissionedScheme& scheme) {
       set_membership(scheme.settings.protected_feeders, feeder, true);
     }
   }
+  std::set<UnitId> inhibited(scheme.settings.inhibited_units.begin(),
+                             scheme.settings.inhibited_units.end());
+  for (const TrippableUnit& unit : grid.trippable_units) {
+    const Generator& generator = grid.generators[get_generator_index(unit.generator)];
+    if (grid.substations[grid.buses[generator.bus].substation].is_ems_only) {
+      inhibited.insert(unit.generator);
+    }
+  }
+  scheme.settings.inhibited_units.assign(inhibited.begin(), inhibited.end());
   spread_exemptions(grid, AssetIndex(grid), scheme.settings);
   std::size_t count = 0;
   for (Substation& substation : grid.substations) {
@@ -58,7 +67,7 @@ void replace_ems_with_nodes(CommissionedScheme& scheme) {
   if (count > 0) {
     scheme.notes.push_back(
         fmt::format("Nodes measure the {} substations that only the EMS does in service; their "
-                    "feeders are protected",
+                    "feeders are protected, and their units inhibited",
                     count));
   }
 }

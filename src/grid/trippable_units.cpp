@@ -43,6 +43,19 @@ const TrippableUnit* find_trippable_unit(const GridModel& model, UnitId unit) {
   return found == model.trippable_units.end() ? nullptr : &*found;
 }
 
+std::vector<std::vector<TrippableUnit>> list_substation_units(const GridModel& model) {
+  std::vector<TrippableUnit> registered = model.trippable_units;
+  std::ranges::sort(registered, {}, &TrippableUnit::generator);
+  std::vector<std::vector<TrippableUnit>> units(model.substations.size());
+  for (const TrippableUnit& unit : registered) {
+    if (const Generator& generator = model.generators[get_generator_index(unit.generator)];
+        !generator.is_retired) {
+      units[model.buses[generator.bus].substation].push_back(unit);
+    }
+  }
+  return units;
+}
+
 std::optional<ContingencyId> find_monitoring_contingency(const GridModel& model, UnitId unit) {
   const auto found = std::ranges::find_if(model.contingencies, [&](const Contingency& item) {
     return !item.is_retired && item.kind != ContingencyKind::line &&

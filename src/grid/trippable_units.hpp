@@ -21,6 +21,9 @@ void register_units(const UnitRegistration& registration, GridModel& model);
 /// Null if the unit is not registered.
 const TrippableUnit* find_trippable_unit(const GridModel& model, UnitId unit);
 
+/// By substation: its registered units that are not retired, in ascending order of generator.
+std::vector<std::vector<TrippableUnit>> list_substation_units(const GridModel& model);
+
 /// The contingency that is the unit's own loss, if there is one.
 std::optional<ContingencyId> find_monitoring_contingency(const GridModel& model, UnitId unit);
 

@@ -24,7 +24,7 @@ class UnitPlantTest : public testing::Test {
   }
 
   void send_trip(UnitId unit) {
-    world.plant.execute_unit_command(unit, {.event = EventId{9, 1}, .version = 3});
+    world.plant.execute_command({.actuator = unit, .event = EventId{9, 1}, .version = 3});
   }
 
   const Scenario scenario = parse_scenario(R"(
@@ -82,14 +82,6 @@ TEST(UnitScenario, JamOfUnitsAloneIsPlayedAndAudited) {
          step = [{at_s = 1, action = "jam_breakers", units = [5]}])");
   EXPECT_THAT(run.findings.violations, testing::IsEmpty());
   EXPECT_EQ(run.records["steps"].at(0)["units"], nlohmann::json({5}));
-}
-
-TEST(UnitScenario, SchemeThatWouldIgnoreItsRegisteredUnitsIsRefused) {
-  const Scenario scenario = parse_scenario(R"(
-      duration_s = 1
-      grid = {substations = 20, zones = 2, feeders = 100, contingencies = 10, trippable_units = "all"})");
-  EXPECT_THAT([&] { simulate_scenario(scenario); },
-              testing::ThrowsMessage<InputError>(testing::HasSubstr("cannot trip units yet")));
 }
 
 }  // namespace

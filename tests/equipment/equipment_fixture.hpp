@@ -40,10 +40,13 @@ class EquipmentTest : public testing::Test {
     control.write_config(config_file);
     const std::uint32_t site = grid_.contingencies[0].detector_site;
     const SubstationId substation_id = grid_.get_feeder_substation(0);
-    substation = open_station_lan(
-        {Role::substation, substation_id},
-        make_substation_lan_config(substation_id, list_substation_points(grid_)[substation_id],
-                                   make_link(0)));
+    StationLanConfig station_lan = make_substation_lan_config(
+        substation_id, list_substation_points(grid_)[substation_id], make_link(0));
+    UnitSet units;
+    std::ranges::transform(grid_.trippable_units, std::back_inserter(units),
+                           &TrippableUnit::generator);
+    add_unit_commands(substation_id, units, false, station_lan);
+    substation = open_station_lan({Role::substation, substation_id}, station_lan);
     for (std::uint32_t side = 0; side < 2; ++side) {
       detectors.at(side) =
           open_station_lan({Role::detector, 2 * site + side},
@@ -120,14 +123,6 @@ class EquipmentTest : public testing::Test {
       records.push_back(json::parse(line));
     }
     return records;
-  }
-
-  /// Another sender to the substation's equipment, of one control block.
-  std::unique_ptr<StationLan> open_publisher(const Publication& publication) const {
-    UdpLink link = make_link(0);
-    link.listen = make_link(3).listen;
-    return std::make_unique<StationLan>(
-        StationLanConfig{.link = link, .publications = {publication}}, read_wall_clock());
   }
 
  private:

@@ -18,30 +18,25 @@ GridModel make_grid_with_plant() {
 
 class UnitPanelTest : public EquipmentTest {
  protected:
-  UnitPanelTest() : EquipmentTest(make_grid_with_plant()) {
-    Publication publication{make_unit_control_block(model.get_feeder_substation(0))};
-    for (std::size_t index = 0; index < ExportPlant::unit_count; ++index) {
-      publication.feeders.push_back(get_point(index).index);
-    }
-    publisher_ = open_publisher(publication);
-  }
+  UnitPanelTest() : EquipmentTest(make_grid_with_plant()) {}
 
   /// index is into the plant's units, of which the first is monitored.
   PointId get_point(std::size_t index) const {
     return {PointKind::generator, get_generator_index(model.trippable_units[index].generator)};
   }
 
-  void send_unit_command(std::size_t index, BreakerAction action = BreakerAction::trip) {
+  void send_unit_command(std::size_t index) {
     const TimePoint now = read_wall_clock();
-    const BreakerCommand command{get_point(index).index, action, EventId{6, 1}, 5, TripCause::table,
+    const BreakerCommand command{model.trippable_units[index].generator,
+                                 BreakerAction::trip,
+                                 EventId{6, 1},
+                                 5,
+                                 TripCause::table,
                                  now + test_timeout};
-    publisher_->publish({&command, 1}, now);
+    substation->publish({&command, 1}, now);
   }
 
   const GridModel model = make_grid_with_plant();
-
- private:
-  std::unique_ptr<StationLan> publisher_;
 };
 
 TEST_F(UnitPanelTest, UnitOpensAfterItsResponseTimeAndReturnsWithTheRestoration) {
@@ -76,7 +71,6 @@ TEST_F(UnitPanelTest, UnitOpensAfterItsResponseTimeAndReturnsWithTheRestoration)
 TEST_F(UnitPanelTest, RelaysOfAMonitoredUnitSeeItsTripButAJammedOneStaysClosed) {
   control.jam_units({model.trippable_units[2].generator});
   send_unit_command(2);
-  send_unit_command(3, BreakerAction::close);
   send_unit_command(0);
   const auto own_loss = static_cast<ContingencyId>(model.contingencies.size() - 1);
   wait_for_message(*detectors[0], [&](const StationMessage& message) {
@@ -93,8 +87,7 @@ TEST_F(UnitPanelTest, RelaysOfAMonitoredUnitSeeItsTripButAJammedOneStaysClosed) 
     has_operated[record["actuator"]] |= record["operated"].get<bool>();
   }
   EXPECT_EQ(has_operated, (std::map<std::uint32_t, bool>{{get_point(0).index, true},
-                                                         {get_point(2).index, false},
-                                                         {get_point(3).index, false}}));
+                                                         {get_point(2).index, false}}));
 }
 
 }  // namespace

@@ -49,6 +49,14 @@ TEST_F(AllocationTest, TheFirstEventAfterStartUpAllocatesNothing) {
   EXPECT_GT(allocation_count, 0);
 }
 
+TEST_F(AllocationTest, AUnitTripAllocatesNothing) {
+  advance_to(13s);
+  deliver_image(make_unit_image(7));
+  advance_to(14'500ms);
+  EXPECT_EQ(count_allocations({make_event(1, 7), {make_event(0, 7, 30ms)}}), 0);
+  EXPECT_THAT(take_commands(), testing::SizeIs(3));
+}
+
 TEST_F(AllocationTest, TheLocalDefaultAllocatesNothing) {
   restart_on_default();
   EXPECT_EQ(count_allocations({make_event(0, default_version)}), 0);

@@ -64,6 +64,28 @@ TEST_F(DetectorTest, AReportStatesTheManualShedSinceItsTablesSnapshot) {
   EXPECT_EQ(trip().manual_shed_kw, 20'000);
 }
 
+TEST_F(DetectorTest, ReportOfAUnitNamesTheLineThatHasJustTrippedIt) {
+  advance_to(13s);
+  deliver_image(make_unit_image(7, 1'000'000, 1));
+  advance_to(14'500ms);
+  const EventRecord line = trip(0);
+  EXPECT_FALSE(line.commanded_by);
+  advance_to(now + 150ms);
+  EXPECT_EQ(trip(1).commanded_by, line.id);
+}
+
+TEST_F(DetectorTest, ReportOfAUnitNamesTheEventOfItsOrderUntilThatHasEnded) {
+  const EventId cause{2, 1};
+  deliver(controller, BreakerOrder{.issued_at = TimePoint(now),
+                                   .expires_at = TimePoint(now + 500ms),
+                                   .units = {fast_unit, slow_unit},
+                                   .commanded_losses = CommandedLosses{cause, {0, 1}}});
+  advance_to(now + 100ms);
+  EXPECT_EQ(trip(0).commanded_by, cause);
+  advance_to(now + 1500ms);
+  EXPECT_FALSE(trip(1).commanded_by);
+}
+
 /// Contingency 0 is a supply of 300 MW, whose relay has a loss signal and no power element.
 class PartialLossTest : public DetectorTest {
  protected:

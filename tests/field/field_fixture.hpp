@@ -56,6 +56,31 @@ class FieldFixture : public testing::Test {
     return image;
   }
 
+  static constexpr UnitId fast_unit{3};
+  static constexpr UnitId slow_unit{4};
+
+  /// Line 0 trips fast_unit and feeder 0, and line 1 trips slow_unit. monitor is the contingency of
+  /// fast_unit, and selects feeder 2. Each unit generates 40 MW.
+  static TableImage make_unit_image(Version version, std::uint32_t cap_kw = 1'000'000,
+                                    ContingencyId monitor = 2) {
+    ArmingTable table{
+        {.feeder_count = 10,
+         .zone_count = 1,
+         .balance_headroom = 1000,
+         .contingencies = {{.units = {0}}, {.units = {1}}, {}},
+         .uses_running_maximum = true,
+         .unit_w = 1'000'000,
+         .units = {{fast_unit, 0, 40'000, 40, 40, monitor}, {slow_unit, 0, 40'000, 40, 40}},
+         .max_generation_trip_kw = cap_kw}};
+    table.common.contingencies[monitor] = {.loss = 40, .supply = 40};
+    table.zones.push_back(
+        {.feeders = {0, 2},
+         .constraints = {{0, {{{0}, 1}}, {{0, 0}}}, {1, {{{monitor}, 1}}, {{1, 0}}}}});
+    TableImage image = make_image(version, table);
+    image.header.format_level = FormatLevel::level_1;
+    return image;
+  }
+
   void deliver(NodeId sender, const Message& message) {
     const auto* const notice = std::get_if<EventNotice>(&message);
     if (notice == nullptr || !node->drop_if_redundant(*notice, now)) {

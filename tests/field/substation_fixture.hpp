@@ -8,7 +8,7 @@
 
 namespace ras {
 
-/// A substation with feeders 0 to 9 that holds version 5, at 10.5 s.
+/// A substation with feeders 0 to 9 and two units that holds version 5, at 10.5 s.
 class SubstationTest : public FieldFixture {
  protected:
   SubstationTest() {
@@ -30,9 +30,10 @@ class SubstationTest : public FieldFixture {
       feeders.push_back({feeder});
     }
     feeders.push_back({9, UnderfrequencyStage{49, 100ms}});
+    const std::array units = {UnitConfig{fast_unit, 50ms}, UnitConfig{slow_unit, 150ms}};
     node = std::make_unique<SubstationNode>(NodeId{Role::substation, 0}, layout, 0, feeders,
                                             make_image(0, make_table(0)), stored,
-                                            ClockReading{now, TimePoint(now + clock_error)});
+                                            ClockReading{now, TimePoint(now + clock_error)}, units);
   }
 
   /// With no table, and a stored default. Its share is the summed loss from 30 to 38 MW.
@@ -85,10 +86,12 @@ class SubstationTest : public FieldFixture {
   std::vector<std::string> take_commands() {
     std::vector<std::string> descriptions;
     for (const BreakerCommand& command : std::exchange(node->get_actions().commands, {})) {
+      const std::string name = command.actuator.is_feeder() ? std::to_string(command.actuator.index)
+                                                            : to_string(command.actuator);
       descriptions.push_back(command.action == BreakerAction::close
-                                 ? fmt::format("{} close", command.actuator.get_feeder())
-                                 : fmt::format("{} {} {} {}", command.actuator.get_feeder(),
-                                               to_string(command.cause), command.version,
+                                 ? fmt::format("{} close", name)
+                                 : fmt::format("{} {} {} {}", name, to_string(command.cause),
+                                               command.version,
                                                command.event ? to_string(*command.event) : "none"));
     }
     return descriptions;

@@ -54,6 +54,14 @@ TEST(Publisher, CountersRollOverToOne) {
   EXPECT_EQ(increment_counter(UINT32_MAX), 1);
 }
 
+TEST(CommandPublisher, TellsAUnitFromTheFeederWithItsIndexAndRefusesToCloseIt) {
+  CommandPublisher publisher({.block = make_relay_block(), .units = {UnitId{10}}}, 8ms, 5s,
+                             start_time);
+  EXPECT_FALSE(publisher.set_command(make_trip(10, 100ms)));
+  EXPECT_FALSE(publisher.set_command({UnitId{10}, BreakerAction::close}));
+  EXPECT_TRUE(publisher.set_command({UnitId{10}, BreakerAction::trip}));
+}
+
 TEST_F(CommandPublisherTest, SendsAllCommandsInOneMessageAndWithdrawsEachAtItsExpiry) {
   EXPECT_TRUE(
       list_commanded_feeders(publisher.poll_message(start_time).value(), publication).empty());

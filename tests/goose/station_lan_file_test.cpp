@@ -91,6 +91,17 @@ tag_size = 256)",
                   "must be one of 10, 16, 32 bytes, not 256"});
 }
 
+TEST_F(StationLanFileTest, ReadsUnitsWithOrWithoutFeeders) {
+  const std::string text = std::string(valid_text) + "units = [3]\n";
+  StationLanConfig config = load_text(text);
+  EXPECT_THAT(config.publications.at(0).list_actuators(),
+              testing::ElementsAre(FeederId{3}, UnitId{3}));
+  config.publications[0].feeders.clear();
+  EXPECT_EQ(load_text(format_station_lan_config(config)), config);
+  expect_refusal(text, {"units = [3]", "units = [3, 3]", "repeats unit 3"});
+  expect_refusal(text, {"units = [3]", "units = []", "must have 1 to 19 elements"});
+}
+
 TEST_F(StationLanFileTest, RoundTripsTheStandardMappingsOnEachKindOfLink) {
   const GridModel grid = sim::generate_grid({12, 2, 300, 6}, 1);
   const std::vector<StationLink> links = {

@@ -11,6 +11,7 @@
 #include "admin/provisioning/mapping_update.hpp"
 #include "base/files.hpp"
 #include "base/hex.hpp"
+#include "grid/change/node_equipment.hpp"
 #include "net/goose/standard_mapping.hpp"
 #include "net/goose/station_lan_file.hpp"
 #include "scheme/protocol/envelope.hpp"
@@ -369,6 +370,39 @@ TEST_F(Provisioning, RefusesAMappingOfAnElementThatDoesNotExist) {
   StationLanConfig mapping = standard;
   mapping.publications.back().feeders.push_back(999);
   expect_error(mapping);
+}
+
+TEST_F(Provisioning, RegisteringAUnitAddsItsCommandsAndRequiresItsPosition) {
+  provision();
+  const NodeId plant{Role::substation, grid.buses[grid.generators[0].bus].substation};
+  const NodeConfig earlier = load_node_config(get_file(plant));
+  grid.trippable_units = {{UnitId{0}, 0.05, 80}};
+  grid.max_generation_trip_mw = 100;
+  update_deployment(deployment, {1, {}, grid, make_default_settings(grid)},
+                    load_plan(format_inventory_template(grid)),
+                    [] { return std::vector<GridModel>{}; });
+  const NodeConfig config = load_node_config(get_file(plant));
+  EXPECT_EQ(config.units.at(0).response_time, 80ms);
+  EXPECT_NE(config.equipment_digest,
+            compute_equipment_digests(sim::generate_grid({24, 3, 96, 8}, 1))[plant]);
+  StationLanConfig mapping = config.station_lan;
+  EXPECT_EQ(
+      std::erase_if(mapping.publications, [](const auto& block) { return !block.units.empty(); }),
+      2);
+  EXPECT_EQ(mapping, earlier.station_lan);
+
+  const auto expect_error = [&](const char* message) {
+    write_file_durably(get_file(plant, "station_lan.toml"),
+                       as_byte_view(format_station_lan_config(mapping)));
+    EXPECT_THAT([&] { load_keys(plant); }, throws_input_error(message));
+  };
+  expect_error("no publication has the command of unit 0");
+  for (Subscription& block : mapping.subscriptions) {
+    for (PointMapping& point : block.points) {
+      point.position = point.point.kind == PointKind::generator ? std::nullopt : point.position;
+    }
+  }
+  expect_error("generator 0 with a position");
 }
 
 TEST_F(Provisioning, SubstationRefusesADamagedSecret) {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "scheme/protocol/episode_entry.hpp"
 #include "scheme/table/entry.hpp"
 #include "scheme/table/table_codec.hpp"
 #include "tests/table/random_table.hpp"
@@ -125,6 +126,21 @@ TEST(UnitRule, RadialLineWithAUnitStillRunningCountsTheTrippedUnitOnce) {
   EXPECT_FALSE(is_commanded_loss(table.common, events, events.size(), plant_line));
   EXPECT_EQ(compute_level(table, {line_c, plant_line}), 900);
   EXPECT_EQ(compute_level(table, {line_a, plant_line}), 900);
+}
+
+TEST(UnitRule, PartialLossOfARadialLineCountsOnlyBeyondItsTrippedUnits) {
+  ArmingTable table = make_radial_plant_table();
+  table.common.contingencies[plant_line].power_kw = 1'900'000;
+  const auto compute_other_supply = [&](std::int32_t remaining_kw) {
+    const std::array events = {
+        EventRecord{.id = {line_c}},
+        EventRecord{.id = {plant_line}, .power_kw = 1'900'000, .remaining_kw = remaining_kw}};
+    EpisodeBalance balance;
+    balance.evaluate_events(table.common, events);
+    return balance.compute_balance(table.common).other_supply;
+  };
+  EXPECT_EQ(compute_other_supply(1'500'000), 0);
+  EXPECT_EQ(compute_other_supply(1'000'000), 500);
 }
 
 TEST(UnitRule, UnitsBehindALostRadialLineAddNoLossInAnyOrder) {

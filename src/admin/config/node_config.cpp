@@ -62,6 +62,9 @@ void check_mapping_indices(const NodeConfig& config, const std::filesystem::path
     for (const FeederId feeder : publication.feeders) {
       check_point({PointKind::feeder, feeder});
     }
+    for (const UnitId unit : publication.units) {
+      check_point(get_point(unit));
+    }
   }
 }
 
@@ -86,6 +89,26 @@ void check_station_mapping(const NodeConfig& config, const std::filesystem::path
       throw InputError("{}: no publication has the command of feeder {}", path.string(),
                        feeder.feeder);
     }
+  }
+}
+
+/// Without its position, every trip of a unit would count as failed, and be replaced.
+void check_unit_mapping(const NodeConfig& config, UnitId unit, const std::filesystem::path& path) {
+  const auto has_position = [&](const PointMapping& mapping) {
+    return mapping.point == get_point(unit) && mapping.position;
+  };
+  if (std::ranges::none_of(config.station_lan.subscriptions, [&](const Subscription& block) {
+        return std::ranges::any_of(block.points, has_position);
+      })) {
+    throw InputError(
+        "{}: no subscription has the point of generator {} with a position, which its "
+        "trip needs",
+        path.string(), unit);
+  }
+  if (std::ranges::none_of(config.station_lan.publications, [&](const Publication& block) {
+        return !block.is_test && std::ranges::count(block.units, unit) > 0;
+      })) {
+    throw InputError("{}: no publication has the command of unit {}", path.string(), unit);
   }
 }
 
@@ -125,9 +148,13 @@ NodeConfig load_node_config(const std::filesystem::path& path) {
   }
   config.zone = file.zone;
   config.feeders = std::move(file.feeders);
+  config.units = std::move(file.units);
   config.equipment_digest = file.equipment_digest;
   check_consistency(config, path);
   check_station_mapping(config, directory / file_names::station_lan);
+  for (const UnitConfig& unit : config.units) {
+    check_unit_mapping(config, unit.unit, directory / file_names::station_lan);
+  }
   check_relay_mapping(config, directory / file_names::station_lan);
   check_mapping_indices(config, directory / file_names::station_lan);
   return config;

@@ -25,6 +25,13 @@ struct FeederConfig {
   bool allows_slow_frequency_scan = false;
 };
 
+/// A registered unit at the substation.
+struct UnitConfig {
+  UnitId unit{};
+  /// From a trip command until its breaker is open.
+  Duration response_time{};
+};
+
 /// What every node knows of the scheme.
 struct SchemeLayout {
   std::uint32_t controller_count = 0;
@@ -72,6 +79,7 @@ struct NodeConfig {
   std::vector<FeederConfig> feeders;
   /// See ProvisionedModel.
   std::uint32_t equipment_digest = 0;
+  std::vector<UnitConfig> units;
 };
 
 /// Reads node.toml and the files that it names. Throws InputError.

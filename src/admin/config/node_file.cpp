@@ -37,6 +37,12 @@ std::string format_feeder(const FeederConfig& feeder) {
   return text;
 }
 
+UnitConfig parse_unit(const TomlValue& table) {
+  table.check_keys({"generator", "response_ms"});
+  return {UnitId{table.get("generator").as_integer<std::uint32_t>()},
+          std::chrono::milliseconds(table.get("response_ms").as_integer(0, 1000))};
+}
+
 void parse_role_keys(const TomlValue& root, NodeFile& file) {
   switch (file.node.role) {
     case Role::controller:
@@ -51,8 +57,8 @@ void parse_role_keys(const TomlValue& root, NodeFile& file) {
       root.check_keys({"format", "node", "listen", "data_directory", "equipment_digest"});
       break;
     case Role::substation:
-      root.check_keys(
-          {"format", "node", "listen", "data_directory", "equipment_digest", "zone", "feeder"});
+      root.check_keys({"format", "node", "listen", "data_directory", "equipment_digest", "zone",
+                       "feeder", "unit"});
       file.zone = root.get("zone").as_integer<ZoneId>();
       for (const TomlValue& table : root.find_array("feeder")) {
         const FeederConfig feeder = parse_feeder(table);
@@ -60,6 +66,13 @@ void parse_role_keys(const TomlValue& root, NodeFile& file) {
           table.throw_error(fmt::format("{} appears twice", feeder.feeder));
         }
         file.feeders.push_back(feeder);
+      }
+      for (const TomlValue& table : root.find_array("unit")) {
+        const UnitConfig unit = parse_unit(table);
+        if (std::ranges::count(file.units, unit.unit, &UnitConfig::unit) > 0) {
+          table.throw_error(fmt::format("repeats generator {}", unit.unit));
+        }
+        file.units.push_back(unit);
       }
       break;
   }
@@ -115,6 +128,10 @@ std::string format_node_file(const NodeFile& file) {
     text += fmt::format("zone = {}\n", file.zone);
     for (const FeederConfig& feeder : file.feeders) {
       text += format_feeder(feeder);
+    }
+    for (const UnitConfig& unit : file.units) {
+      text += fmt::format("\n[[unit]]\ngenerator = {}\nresponse_ms = {}\n", unit.unit,
+                          unit.response_time / 1ms);
     }
   }
   return text;

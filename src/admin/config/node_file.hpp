@@ -18,6 +18,8 @@ struct NodeFile {
   std::vector<ApiEndpoint> api_endpoints;
   /// Detectors and substations; see ProvisionedModel.
   std::uint32_t equipment_digest = 0;
+  /// Substations.
+  std::vector<UnitConfig> units;
 };
 
 /// Resolves data_directory against the directory of the file. Throws InputError.

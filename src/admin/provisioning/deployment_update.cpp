@@ -117,6 +117,7 @@ class EditKeeper {
         notes_.push_back(fmt::format("{}: {}", path.string(), note));
       }
       if (node.role == Role::substation) {
+        add_missing_unit_commands(files.node, *files.station_lan);
         note_unmapped_points(path, node.index, *files.station_lan);
       }
       if (files.station_lan == mapping) {
@@ -171,7 +172,9 @@ class EditKeeper {
     const bool has_stage = std::ranges::any_of(
         file.feeders, [](const FeederConfig& feeder) { return feeder.underfrequency.has_value(); });
     std::erase_if(points, [&](PointId point) {
-      return point.kind == PointKind::feeder || (point.kind == PointKind::frequency && has_stage);
+      return point.kind == PointKind::feeder || (point.kind == PointKind::frequency && has_stage) ||
+             (point.kind == PointKind::generator &&
+              std::ranges::count(file.units, UnitId{point.index}, &UnitConfig::unit) > 0);
     });
     for (const PointId point : list_mapped_points(mapping)) {
       if (point.kind != PointKind::contingency &&

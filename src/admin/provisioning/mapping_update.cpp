@@ -30,7 +30,9 @@ void erase_repeated_commands(std::vector<Publication>& publications, std::size_t
           });
     });
   }
-  std::erase_if(publications, [](const Publication& block) { return block.feeders.empty(); });
+  std::erase_if(publications, [](const Publication& block) {
+    return block.feeders.empty() && block.units.empty();
+  });
 }
 
 const ElementSettings* find_element(const StationLanConfig& mapping, ContingencyId contingency) {
@@ -151,6 +153,20 @@ StationLanConfig update_substation_mapping(StationLanConfig mapping, SubstationI
   add_substation_points(substation, added, mapping);
   erase_repeated_commands(mapping.publications, known_count);
   return mapping;
+}
+
+void add_missing_unit_commands(const NodeFile& file, StationLanConfig& mapping) {
+  for (const bool is_test : {false, true}) {
+    UnitSet missing;
+    for (const UnitConfig& config : file.units) {
+      if (std::ranges::none_of(mapping.publications, [&](const Publication& block) {
+            return block.is_test == is_test && std::ranges::count(block.units, config.unit) > 0;
+          })) {
+        missing.push_back(config.unit);
+      }
+    }
+    add_unit_commands(file.node.index, missing, is_test, mapping);
+  }
 }
 
 StationLanConfig update_detector_mapping(StationLanConfig mapping,

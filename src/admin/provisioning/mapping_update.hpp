@@ -7,7 +7,7 @@
 #include <set>
 #include <span>
 
-#include "net/goose/station_lan_config.hpp"
+#include "admin/config/node_file.hpp"
 
 namespace ras {
 
@@ -19,6 +19,10 @@ std::set<PointId> list_mapped_points(const StationLanConfig& mapping);
 StationLanConfig update_substation_mapping(StationLanConfig mapping, SubstationId substation,
                                            std::span<const PointId> earlier_points,
                                            std::span<const PointId> points);
+
+/// Publishes the real and the test command of each of the file's units that mapping lacks. A unit
+/// that is no longer registered keeps its position, like a retired feeder.
+void add_missing_unit_commands(const NodeFile& file, StationLanConfig& mapping);
 
 /// earlier_standard and standard are the standard mappings for the same two models.
 StationLanConfig update_detector_mapping(StationLanConfig mapping,

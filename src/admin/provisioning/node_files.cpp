@@ -5,6 +5,7 @@
 #include "admin/config/file_names.hpp"
 #include "admin/config/scheme_file.hpp"
 #include "admin/provisioning/file_writer.hpp"
+#include "admin/provisioning/mapping_update.hpp"
 #include "admin/provisioning/node_setup.hpp"
 #include "arming/local_default/compute_default.hpp"
 #include "base/files.hpp"
@@ -51,6 +52,7 @@ NodeCounts count_nodes(const GridModel& grid, const DeploymentPlan& plan) {
 
 std::vector<NodeFiles> list_node_files(const GridModel& grid, const DeploymentPlan& plan) {
   const auto feeders = group_feeders_by_substation(grid);
+  const auto units = group_units_by_substation(grid);
   std::vector<NodeFiles> nodes;
   for (const NodePlan& node : plan.nodes) {
     NodeFiles files{{node.node, node.wan.listen, node.data_directory, 0, {}, plan.api_endpoints},
@@ -58,9 +60,11 @@ std::vector<NodeFiles> list_node_files(const GridModel& grid, const DeploymentPl
     if (node.node.role == Role::substation) {
       files.node.zone = grid.substations[node.node.index].zone;
       files.node.feeders = feeders[node.node.index];
+      files.node.units = units[node.node.index];
     }
     if (node.node.role != Role::controller) {
       files.station_lan = node.station_lan;
+      add_missing_unit_commands(files.node, *files.station_lan);
     }
     nodes.push_back(std::move(files));
   }

@@ -4,6 +4,7 @@
 #include <numbers>
 
 #include "grid/detector_sites.hpp"
+#include "grid/trippable_units.hpp"
 #include "scheme/protocol/table_image.hpp"
 
 namespace ras {
@@ -58,6 +59,18 @@ std::vector<std::vector<FeederConfig>> group_feeders_by_substation(const GridMod
     feeders[grid.get_feeder_substation(feeder)].push_back(config);
   }
   return feeders;
+}
+
+std::vector<std::vector<UnitConfig>> group_units_by_substation(const GridModel& grid) {
+  std::vector<std::vector<UnitConfig>> units;
+  for (const std::vector<TrippableUnit>& registered : list_substation_units(grid)) {
+    std::ranges::transform(
+        registered, std::back_inserter(units.emplace_back()), [](const auto& unit) {
+          return UnitConfig{unit.generator,
+                            std::chrono::ceil<std::chrono::milliseconds>(1.0ms * unit.response_ms)};
+        });
+  }
+  return units;
 }
 
 TableImage make_default_image(const ComputedTable& computed) {

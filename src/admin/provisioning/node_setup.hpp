@@ -12,6 +12,7 @@ namespace ras {
 
 SchemeLayout make_scheme_layout(const GridModel& grid, std::uint32_t controller_count);
 std::vector<std::vector<FeederConfig>> group_feeders_by_substation(const GridModel& grid);
+std::vector<std::vector<UnitConfig>> group_units_by_substation(const GridModel& grid);
 /// The snapshot time is the epoch, so that every default that the controllers commit is newer.
 TableImage make_default_image(const ComputedTable& computed);
 

@@ -96,6 +96,7 @@ void Detector::report_event(const Detection& detection, TimePoint now) {
     event.clock_correction = 0us;
   }
   event.manual_shed_kw = manual_sheds_.sum_load_kw(events_.choose_table(event));
+  event.commanded_by = unit_commands_.find_cause(event, events_, tables_);
   if (event.table.version == default_version) {
     event.default_start = default_stamper_.make_start(event);
   }
@@ -186,6 +187,10 @@ bool Detector::process_message(const ReceivedMessage& received, TimePoint now) {
   if (const auto* const shed = std::get_if<ManualShedNotice>(&received.message)) {
     manual_sheds_.add_notice(received.sender.index, *shed);
     return true;
+  }
+  if (const auto* const order = std::get_if<BreakerOrder>(&received.message)) {
+    unit_commands_.add_order(*order, now);
+    return order->commanded_losses.has_value();
   }
   if (std::holds_alternative<LossHistory>(received.message)) {
     return true;

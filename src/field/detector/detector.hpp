@@ -6,6 +6,7 @@
 #include "field/detector/manual_sheds.hpp"
 #include "field/detector/partner_link.hpp"
 #include "field/detector/report_journal.hpp"
+#include "field/detector/unit_commands.hpp"
 #include "field/field_node.hpp"
 #include "scheme/protocol/table_server.hpp"
 
@@ -67,6 +68,7 @@ class Detector final : public FieldNode {
   Duration frequency_due_at_{};
   EventStamper stamper_{self_.index};
   ManualSheds manual_sheds_{layout_.controller_count};
+  UnitCommands unit_commands_;
   EventBroadcaster broadcaster_;
   DefaultStamper default_stamper_;
   ReportJournal journal_{confirmations_, default_stamper_};

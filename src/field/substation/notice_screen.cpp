@@ -2,6 +2,7 @@
 
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/entry.hpp"
+#include "scheme/table/unit_rule.hpp"
 
 namespace ras {
 
@@ -12,6 +13,7 @@ NoticeScreen::NoticeScreen(const SubstationContext& context) : context_(context)
 
 void NoticeScreen::reserve_for_table(const CachedTable& table) {
   selection_.reserve(table.content->zones.front().feeders.size());
+  unit_selection_.reserve(table.content->common.units.size());
 }
 
 bool NoticeScreen::add_losses(std::span<const EventRecord> reports, const CachedTable& table) {
@@ -26,7 +28,26 @@ bool NoticeScreen::add_losses(std::span<const EventRecord> reports, const Cached
   });
 }
 
-bool NoticeScreen::may_open_feeder(std::span<const EventRecord> unverified) {
+bool NoticeScreen::may_depend_on_units(const CachedTable& table, const EntryExtent& extent) {
+  const CommonSection& common = table.content->common;
+  const std::span<const ContingencyId> members = balance_.get_members();
+  // If the line's report is forged, the unit's loss is real, and opens its own entry.
+  if (std::ranges::any_of(members, [&](ContingencyId id) {
+        return is_commanded_loss(common, members, members.size(), id);
+      })) {
+    return true;
+  }
+  select_units(common, members, extent, unit_selection_);
+  return std::ranges::any_of(unit_selection_, [&](UnitId unit) {
+    if (!context_.units.has_unit(unit)) {
+      return false;
+    }
+    const auto& last_trip = context_.units.get_last_trip(unit);
+    return !last_trip || !last_trip->event || is_covered(table.id, *last_trip->event);
+  });
+}
+
+bool NoticeScreen::may_open_breaker(std::span<const EventRecord> unverified) {
   const CachedTable* const table = context_.tables.find(unverified.front().table);
   losses_.clear();
   if (table == nullptr ||
@@ -38,7 +59,8 @@ bool NoticeScreen::may_open_feeder(std::span<const EventRecord> unverified) {
   const CommonSection& common = table->content->common;
   const EntryExtent extent = balance_.evaluate_events(common, losses_);
   if (extent.relieved_count < losses_.size() ||
-      balance_.compute_balance(common) != PrefixBalance{}) {
+      balance_.compute_balance(common) != PrefixBalance{} ||
+      (!common.units.empty() && may_depend_on_units(*table, extent))) {
     return true;
   }
   select_feeders(common, table->content->zones.front(), balance_.get_members(), extent, selection_);

@@ -54,11 +54,22 @@ bool OrderExecutor::execute_trip_order(const BreakerOrder& order, TimePoint now)
     return false;
   }
   const auto event_id = order.event ? std::optional(order.event->id) : std::nullopt;
+  const auto make_command = [&](ActuatorId actuator) {
+    return BreakerCommand{actuator,    BreakerAction::trip,
+                          event_id,    order.version,
+                          order.cause, std::min(order.expires_at, now + timing::event_life)};
+  };
   for (const FeederId feeder : order.feeders) {
     if (context_.breakers.get_last_command_time(feeder) < order.issued_at) {
-      context_.breakers.trip({feeder, BreakerAction::trip, event_id, order.version, order.cause,
-                              std::min(order.expires_at, now + timing::event_life)},
-                             order.event, now, context_.commands);
+      context_.breakers.trip(make_command(feeder), order.event, now, context_.commands);
+    }
+  }
+  if (!order.units.empty() && context_.tables.find_usable(now) == nullptr) {
+    return false;
+  }
+  for (const UnitId unit : order.units) {
+    if (context_.units.get_last_command_time(unit) < order.issued_at) {
+      context_.units.trip(make_command(unit), order.event, now, context_.commands);
     }
   }
   return true;

@@ -11,7 +11,7 @@ class OrderExecutor {
  public:
   explicit OrderExecutor(const SubstationContext& context) : context_(context) {}
 
-  /// The order must name only this substation's feeders. Returns false if it is out of date.
+  /// The order must name only this substation's actuators. Returns false if it is out of date.
   bool execute_order(const BreakerOrder& order, TimePoint now);
   void observe_frequency(const PointSample& frequency, TimePoint now);
   /// Call when the frequency loop sheds. A make-up that cannot have counted that shed is void.

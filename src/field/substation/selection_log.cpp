@@ -6,11 +6,24 @@
 #include "scheme/protocol/event_time.hpp"
 
 namespace ras {
+namespace {
 
-SelectionLog::SelectionLog(const BreakerBank& breakers, std::size_t reserved_event_count)
-    : breakers_(breakers), entries_(reserved_event_count) {
+/// Removes up to count items from the front of remaining, and returns them.
+template <typename T>
+std::vector<T> take_first_items(std::span<const T>& remaining, std::size_t count) {
+  const auto part = remaining.first(std::min(remaining.size(), count));
+  remaining = remaining.subspan(part.size());
+  return {part.begin(), part.end()};
+}
+
+}  // namespace
+
+SelectionLog::SelectionLog(const BreakerBank& breakers, const UnitBank& units,
+                           std::size_t reserved_event_count)
+    : breakers_(breakers), units_(units), entries_(reserved_event_count) {
   for (Entry& entry : entries_) {
     entry.selection.feeders.reserve(breakers.get_feeders().size());
+    entry.selection.units.reserve(units.get_units().size());
   }
 }
 
@@ -21,9 +34,33 @@ void SelectionLog::record_selection(const EventRecord& report, Version version,
   if (report.id.is_test || (feeders.empty() && is_version_evident)) {
     return;
   }
+  Selection& selection = find_or_add_selection(report, version, now);
+  for (const FeederId feeder : feeders) {
+    if (std::ranges::count(selection.feeders, feeder, &SelectedFeeder::feeder) == 0) {
+      selection.feeders.push_back({feeder, breakers_.get_position(feeder)});
+    }
+  }
+}
+
+void SelectionLog::record_units(const EventRecord& report, Version version, const UnitSet& units,
+                                TimePoint now) {
+  if (report.id.is_test || units.empty()) {
+    return;
+  }
+  Selection& selection = find_or_add_selection(report, version, now);
+  for (const UnitId unit : units) {
+    if (std::ranges::count(selection.units, unit, &SelectedUnit::unit) == 0) {
+      selection.units.push_back({unit, units_.get_position(unit)});
+    }
+  }
+}
+
+Selection& SelectionLog::find_or_add_selection(const EventRecord& report, Version version,
+                                               TimePoint now) {
   auto entry = std::ranges::find_if(entries_, [&](const Entry& other) {
     return other.due_at != no_deadline && is_same_loss(other.selection.report, report) &&
-           (other.selection.version == version || other.selection.feeders.empty());
+           (other.selection.version == version ||
+            (other.selection.feeders.empty() && other.selection.units.empty()));
   });
   if (entry == entries_.end()) {
     entry = std::ranges::find(entries_, no_deadline, &Entry::due_at);
@@ -34,11 +71,7 @@ void SelectionLog::record_selection(const EventRecord& report, Version version,
   selection.report = report;
   selection.version = version;
   selection.default_table = version == default_version ? default_table_ : TableId{};
-  for (const FeederId feeder : feeders) {
-    if (std::ranges::count(selection.feeders, feeder, &SelectedFeeder::feeder) == 0) {
-      selection.feeders.push_back({feeder, breakers_.get_position(feeder)});
-    }
-  }
+  return selection;
 }
 
 bool SelectionLog::queue_statements(ConfirmationQueue& confirmations, TimePoint now) {
@@ -47,16 +80,16 @@ bool SelectionLog::queue_statements(ConfirmationQueue& confirmations, TimePoint 
     if (now < due_at) {
       continue;
     }
-    std::span<const SelectedFeeder> remaining = selection.feeders;
+    std::span<const SelectedFeeder> feeders = selection.feeders;
+    std::span<const SelectedUnit> units = selection.units;
     do {
-      const auto part = remaining.first(std::min(remaining.size(), Selection::max_feeder_count));
-      remaining = remaining.subspan(part.size());
-      confirmations.add_statement(Selection{selection.report,
-                                            selection.version,
-                                            selection.default_table,
-                                            {part.begin(), part.end()}},
-                                  now);
-    } while (!remaining.empty());
+      confirmations.add_statement(
+          Selection{selection.report, selection.version, selection.default_table,
+                    take_first_items(feeders, Selection::max_feeder_count),
+                    take_first_items(units, Selection::max_unit_count)},
+          now);
+    } while (!feeders.empty() || !units.empty());
+    selection.units.clear();
     selection.feeders.clear();
     due_at = no_deadline;
     has_queued = true;

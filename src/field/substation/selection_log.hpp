@@ -1,7 +1,7 @@
 #pragma once
 
 #include "field/confirmation_queue.hpp"
-#include "field/substation/breaker_bank.hpp"
+#include "field/substation/unit_bank.hpp"
 
 namespace ras {
 
@@ -11,13 +11,17 @@ namespace ras {
 /// report was held, or another version was chosen.
 class SelectionLog {
  public:
-  /// breakers must outlive this.
-  SelectionLog(const BreakerBank& breakers, std::size_t reserved_event_count);
+  /// breakers and units must outlive this.
+  SelectionLog(const BreakerBank& breakers, const UnitBank& units,
+               std::size_t reserved_event_count);
 
   void set_default_table(const TableId& table) { default_table_ = table; }
   /// Call before the feeders are commanded. It allocates only beyond reserved_event_count.
   void record_selection(const EventRecord& report, Version version,
                         std::span<const FeederId> feeders, TimePoint now);
+  /// The same for units.
+  void record_units(const EventRecord& report, Version version, const UnitSet& units,
+                    TimePoint now);
   /// Moves the selections that are due to confirmations. Returns whether there were any.
   bool queue_statements(ConfirmationQueue& confirmations, TimePoint now);
   TimePoint get_deadline() const;
@@ -27,11 +31,14 @@ class SelectionLog {
  private:
   struct Entry {
     Selection selection;
-    /// no_deadline for an entry that is free. It keeps the capacity of its feeders.
+    /// no_deadline for an entry that is free. It keeps the capacity of its lists.
     TimePoint due_at = no_deadline;
   };
 
+  Selection& find_or_add_selection(const EventRecord& report, Version version, TimePoint now);
+
   const BreakerBank& breakers_;
+  const UnitBank& units_;
   TableId default_table_;
   std::vector<Entry> entries_;
 };

@@ -19,9 +19,10 @@ constexpr Duration statement_write_delay = 4s;
 SubstationNode::SubstationNode(NodeId self, SchemeLayout layout, ZoneId zone,
                                std::span<const FeederConfig> feeders,
                                const TableImage& provisioned_default, const StoredFiles& stored,
-                               const ClockReading& clocks)
+                               const ClockReading& clocks, std::span<const UnitConfig> units)
     : FieldNode(self, std::move(layout), zone, clocks),
       breakers_(feeders),
+      units_(units),
       underfrequency_relay_(feeders),
       local_default_(self.index, zone, breakers_),
       provisioned_default_id_(provisioned_default.id) {
@@ -185,7 +186,10 @@ bool SubstationNode::process_message(const ReceivedMessage& received, TimePoint 
   }
   const auto* const order = std::get_if<BreakerOrder>(&received.message);
   const auto is_own = [&](FeederId feeder) { return breakers_.has_feeder(feeder); };
+  const auto is_own_unit = [&](UnitId unit) { return units_.has_unit(unit); };
   if (order == nullptr || !std::ranges::all_of(order->feeders, is_own) ||
+      !std::ranges::all_of(order->units, is_own_unit) ||
+      (!order->units.empty() && order->action != BreakerAction::trip) ||
       (order->event && order->event->id.contingency >= layout_.contingency_sites.size())) {
     return false;
   }
@@ -209,6 +213,7 @@ void SubstationNode::process_samples(std::span<const PointSample> samples, TimeP
   std::vector<PointSample> telemetry(samples.begin(), samples.end());
   for (PointSample& sample : telemetry) {
     has_changed |= breakers_.observe(sample, received_at, now);
+    has_changed |= units_.observe(sample, received_at, now);
     if (sample.point.kind != PointKind::frequency) {
       rearm_failed_stage(sample, received_at);
       continue;
@@ -294,7 +299,9 @@ void SubstationNode::journal_pickups(TimePoint now) {
 }
 
 void SubstationNode::queue_statements(TimePoint now) {
-  for (const CommandedTrip& trip : breakers_.take_outcomes(now)) {
+  std::vector<CommandedTrip> outcomes = breakers_.take_outcomes(now);
+  std::ranges::move(units_.take_outcomes(now), std::back_inserter(outcomes));
+  for (const CommandedTrip& trip : outcomes) {
     confirmations_.add_trip(trip.record, trip.event, now);
     // A trip is journalled once the other substations' trips are past their deadline.
     journal_.get_file_state().mark_changed(now + timing::trip_deadline);
@@ -375,14 +382,15 @@ void SubstationNode::handle_write_result(StoredFile file, bool is_durable, Durat
 TimePoint SubstationNode::get_role_deadline() const {
   const auto stage_deadline = underfrequency_relay_.find_deadline();
   return std::min({stage_deadline ? get_time(*stage_deadline) : no_deadline, trips_.get_deadline(),
-                   orders_.get_deadline(), breakers_.get_deadline(), quota_replacer_.get_deadline(),
-                   journal_.get_file_state().get_deadline(), default_state_.get_deadline(),
-                   selections_.get_deadline()});
+                   orders_.get_deadline(), breakers_.get_deadline(), units_.get_deadline(),
+                   quota_replacer_.get_deadline(), journal_.get_file_state().get_deadline(),
+                   default_state_.get_deadline(), selections_.get_deadline()});
 }
 
 void SubstationNode::shift_record_times(Duration step) {
   FieldNode::shift_record_times(step);
   breakers_.shift_pending_trips(step);
+  units_.shift_pending_trips(step);
   selections_.shift_times(step);
   if (!confirmations_.get_items().empty()) {
     journal_.get_file_state().mark_changed(TimePoint{});
@@ -392,6 +400,7 @@ void SubstationNode::shift_record_times(Duration step) {
 void SubstationNode::restart_role_timers(TimePoint now) {
   orders_.restart_timers(now);
   breakers_.restart_timers(now);
+  units_.restart_timers(now);
   journal_.get_file_state().restart_timer(now);
   default_state_.restart_timer(now);
 }

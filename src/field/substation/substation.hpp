@@ -23,12 +23,13 @@ class SubstationNode final : public FieldNode {
   /// Throws InputError if provisioned_default has no valid section for the zone.
   SubstationNode(NodeId self, SchemeLayout layout, ZoneId zone,
                  std::span<const FeederConfig> feeders, const TableImage& provisioned_default,
-                 const StoredFiles& stored, const ClockReading& clocks);
+                 const StoredFiles& stored, const ClockReading& clocks,
+                 std::span<const UnitConfig> units = {});
 
   void handle_message(const ReceivedMessage& received, Duration monotonic) override;
   bool is_unaffected_by(std::span<const EventRecord> unverified) override {
     // Any event makes a close order void.
-    return !orders_.has_pending_close() && !notice_screen_.may_open_feeder(unverified);
+    return !orders_.has_pending_close() && !notice_screen_.may_open_breaker(unverified);
   }
   void handle_missed_state(std::span<const PointSample> samples) override;
   void handle_stop(Duration monotonic) override;
@@ -72,7 +73,8 @@ class SubstationNode final : public FieldNode {
   void write_files(TimePoint now);
 
   BreakerBank breakers_;
-  SelectionLog selections_{breakers_, TripEngine::reserved_event_count};
+  UnitBank units_;
+  SelectionLog selections_{breakers_, units_, TripEngine::reserved_event_count};
   EquipmentClock equipment_clock_;
   UnderfrequencyRelay underfrequency_relay_;
   Journal journal_{confirmations_};
@@ -91,9 +93,9 @@ class SubstationNode final : public FieldNode {
   /// On the monotonic clock.
   Duration controller_heard_at_{};
 
-  const SubstationContext context_{clock_,          tables_,           events_,
-                                   table_receiver_, confirmations_,    breakers_,
-                                   journal_,        actions_.commands, selections_};
+  const SubstationContext context_{clock_,         tables_,   events_,  table_receiver_,
+                                   confirmations_, breakers_, journal_, actions_.commands,
+                                   selections_,    units_};
   QuotaReplacer quota_replacer_{context_, local_default_};
   FrequencyLoop frequency_loop_{context_, local_default_};
   TripEngine trips_{context_, local_default_, quota_replacer_};

@@ -4,6 +4,7 @@
 #include "field/substation/breaker_bank.hpp"
 #include "field/substation/journal.hpp"
 #include "field/substation/selection_log.hpp"
+#include "field/substation/unit_bank.hpp"
 
 namespace ras {
 
@@ -18,6 +19,7 @@ struct SubstationContext {
   Journal& journal;
   std::vector<BreakerCommand>& commands;
   SelectionLog& selections;
+  UnitBank& units;
 };
 
 }  // namespace ras

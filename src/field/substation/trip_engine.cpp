@@ -12,18 +12,44 @@
 #include "scheme/table/entry.hpp"
 
 namespace ras {
+namespace {
+
+/// Events whose lives overlap share one command, and a test must not replace a real one.
+bool is_commanded(const EventRecord& event, const std::optional<CommandedTrip>& last_trip,
+                  TimePoint last_command_at, TimePoint now) {
+  return event.id.is_test
+             ? now < last_command_at + timing::event_life
+             : last_trip && last_trip->event &&
+                   std::chrono::abs(event.detected_at - last_trip->event->detected_at) <
+                       timing::event_life;
+}
+
+BreakerCommand make_trip_command(ActuatorId actuator, const EventRecord& event, Version version) {
+  return {actuator,
+          BreakerAction::trip,
+          event.id,
+          version,
+          version == default_version ? TripCause::local_default : TripCause::table,
+          event.detected_at + timing::event_life};
+}
+
+}  // namespace
 
 TripEngine::TripEngine(const SubstationContext& context, DefaultEngine& local_default,
                        QuotaReplacer& quota_replacer)
     : context_(context), local_default_(local_default), quota_replacer_(quota_replacer) {
-  context.commands.reserve(context.breakers.get_feeders().size());
+  context.commands.reserve(context.breakers.get_feeders().size() +
+                           context.units.get_units().size());
+  unit_selection_.reserve(context.units.get_units().size());
   selection_.reserve(2 * context.breakers.get_feeders().size());
   live_events_.reserve(reserved_event_count);
 }
 
 void TripEngine::reserve_for_table(const CachedTable& table) {
   const std::size_t feeder_count = table.content->zones.front().feeders.size();
-  selector_.reserve_buffers(reserved_event_count, feeder_count);
+  selector_.reserve_buffers(
+      reserved_event_count, feeder_count,
+      context_.units.get_units().empty() ? 0 : table.content->common.units.size());
   entry_.reserve(feeder_count);
 }
 
@@ -102,10 +128,10 @@ bool TripEngine::trip_targets(bool is_degraded, TimePoint now) {
 
 bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool is_degraded,
                                 TimePoint now) {
-  if (is_surplus_step(event) && !std::exchange(live.is_done, true)) {
+  if (adds_no_deficit(event) && !std::exchange(live.is_done, true)) {
     local_default_.record_loss(event, now);
   }
-  if (live.is_done || event.commanded_by) {
+  if (live.is_done) {
     return false;
   }
   const EventPrefix prefix = context_.events.find_prefix(event);
@@ -154,13 +180,15 @@ bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool 
     std::ranges::set_intersection(selector_.select_targets(context_.events, prefix, *table->content,
                                                            context_.tables.make_table_finder()),
                                   context_.breakers.get_feeders(), std::back_inserter(selection_));
-    if (!selection_.empty() &&
+    select_units(prefix, *table);
+    if (!(selection_.empty() && unit_selection_.empty()) &&
         selector_.is_relief_in_doubt(table->content->common, prefix.events) &&
         is_held_until(context_.clock.get_release_time(
                           {.detected_at = event.detected_at, .hold = timing::arrival_bound}, now),
                       now)) {
       return false;
     }
+    command_units(event, prefix.table.version, now);
     append_reclosed_feeders(*table, event.id.contingency);
     append_undone_trips(prefix);
     append_top_up(live, prefix, *table);
@@ -340,30 +368,52 @@ void TripEngine::append_reclosed_feeders(const CachedTable& table, ContingencyId
 void TripEngine::command_selection(const EventRecord& event, Version version, TimePoint now) {
   context_.selections.record_selection(event, version, selection_, now);
   BreakerBank& breakers = context_.breakers;
-  const TripCause cause = version == default_version ? TripCause::local_default : TripCause::table;
   for (const FeederId feeder : selection_) {
-    // Events whose lives overlap share one command, and a test must not replace a real one.
-    const auto& last_trip = breakers.get_last_trip(feeder);
-    const bool is_commanded =
-        event.id.is_test ? now < breakers.get_last_command_time(feeder) + timing::event_life
-                         : last_trip && last_trip->event &&
-                               std::chrono::abs(event.detected_at - last_trip->event->detected_at) <
-                                   timing::event_life;
-    if (is_commanded) {
+    if (is_commanded(event, breakers.get_last_trip(feeder), breakers.get_last_command_time(feeder),
+                     now)) {
       continue;
     }
-    const BreakerCommand command{feeder,   BreakerAction::trip,
-                                 event.id, version,
-                                 cause,    event.detected_at + timing::event_life};
+    const BreakerCommand command = make_trip_command(feeder, event, version);
     if (event.id.is_test) {
-      context_.commands.push_back(command);
-      context_.confirmations.add_trip({feeder, event.id, version, cause, TripOutcome::tripped, now,
-                                       breakers.get_load_mw(feeder)},
-                                      event, now);
+      command_test(command, event, breakers.get_load_mw(feeder), now);
     } else {
       breakers.trip(command, event, now, context_.commands);
     }
   }
+}
+
+void TripEngine::select_units(const EventPrefix& prefix, const CachedTable& table) {
+  unit_selection_.clear();
+  if (const UnitSet& own_units = context_.units.get_units(); !own_units.empty()) {
+    std::ranges::set_intersection(
+        selector_.select_unit_targets(context_.events, prefix, *table.content,
+                                      context_.tables.make_table_finder()),
+        own_units, std::back_inserter(unit_selection_));
+  }
+}
+
+void TripEngine::command_units(const EventRecord& event, Version version, TimePoint now) {
+  context_.selections.record_units(event, version, unit_selection_, now);
+  UnitBank& units = context_.units;
+  for (const UnitId unit : unit_selection_) {
+    if (is_commanded(event, units.get_last_trip(unit), units.get_last_command_time(unit), now)) {
+      continue;
+    }
+    const BreakerCommand command = make_trip_command(unit, event, version);
+    if (event.id.is_test) {
+      command_test(command, event, units.get_output_mw(unit), now);
+    } else {
+      units.trip(command, event, now, context_.commands);
+    }
+  }
+}
+
+void TripEngine::command_test(const BreakerCommand& command, const EventRecord& event,
+                              float power_mw, TimePoint now) {
+  context_.commands.push_back(command);
+  context_.confirmations.add_trip({command.actuator, event.id, command.version, command.cause,
+                                   TripOutcome::tripped, now, power_mw},
+                                  event, now);
 }
 
 }  // namespace ras

@@ -72,6 +72,11 @@ class TripEngine {
   void append_undone_trips(const EventPrefix& prefix);
   void append_reclosed_feeders(const CachedTable& table, ContingencyId contingency);
   void command_selection(const EventRecord& event, Version version, TimePoint now);
+  /// Replaces unit_selection_ with this substation's units among the event's targets.
+  void select_units(const EventPrefix& prefix, const CachedTable& table);
+  void command_units(const EventRecord& event, Version version, TimePoint now);
+  void command_test(const BreakerCommand& command, const EventRecord& event, float power_mw,
+                    TimePoint now);
 
   const SubstationContext& context_;
   DefaultEngine& local_default_;
@@ -84,6 +89,7 @@ class TripEngine {
   TargetSelector selector_;
   std::vector<FeederId> selection_;
   std::vector<FeederId> entry_;
+  UnitSet unit_selection_;
 };
 
 }  // namespace ras

@@ -7,6 +7,7 @@
 #include "grid/detector_sites.hpp"
 #include "grid/measurement_points.hpp"
 #include "grid/retirement.hpp"
+#include "grid/trippable_units.hpp"
 
 namespace ras {
 namespace {
@@ -26,7 +27,8 @@ class EquipmentHash {
 };
 
 std::uint32_t digest_substation(const GridModel& model, SubstationId substation,
-                                const std::vector<PointId>& points) {
+                                std::span<const PointId> points,
+                                std::span<const TrippableUnit> units) {
   EquipmentHash hash;
   hash.add_value(model.substations[substation].zone);
   for (const PointId point : points) {
@@ -37,6 +39,10 @@ std::uint32_t digest_substation(const GridModel& model, SubstationId substation,
       hash.add_value(stage ? std::lround(1000 * model.frequency.underfrequency_stages_hz[*stage])
                            : 0);
     }
+  }
+  for (const TrippableUnit& unit : units) {
+    hash.add_value(get_generator_index(unit.generator));
+    hash.add_value(static_cast<std::uint32_t>(std::ceil(unit.response_ms)));
   }
   return hash.get_digest();
 }
@@ -55,11 +61,13 @@ std::uint32_t digest_detector_site(const GridModel& model, std::uint32_t site) {
 
 std::map<NodeId, std::uint32_t> compute_equipment_digests(const GridModel& model) {
   const auto points = list_substation_points(model);
+  const auto units = list_substation_units(model);
   std::map<NodeId, std::uint32_t> digests;
   for (const NodeId node : list_active_field_nodes(model)) {
-    digests[node] = node.role == Role::detector
-                        ? digest_detector_site(model, node.index / 2)
-                        : digest_substation(model, node.index, points[node.index]);
+    digests[node] =
+        node.role == Role::detector
+            ? digest_detector_site(model, node.index / 2)
+            : digest_substation(model, node.index, points[node.index], units[node.index]);
   }
   return digests;
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-// The data set of a Publication: these members for each feeder, in the publication's order.
+// The data set of a Publication: these members for each actuator, in the publication's order.
 //
 //   0  BOOLEAN  trip                     4  INT32U   the event's sequence
 //   1  BOOLEAN  close                    5  INT64U   table version
@@ -16,7 +16,7 @@ namespace ras::goose {
 
 inline constexpr std::size_t members_per_command = 8;
 
-/// Appends one feeder's members; with no command, neither trip nor close is asserted.
+/// Appends one actuator's members; with no command, neither trip nor close is asserted.
 void append_command_members(const std::optional<BreakerCommand>& command, bool is_test,
                             std::vector<Member>& members);
 

@@ -15,11 +15,11 @@ constexpr Duration withdrawal_time = 100ms;
 CommandPublisher::CommandPublisher(const Publication& publication, Duration min_interval,
                                    Duration max_interval, TimePoint now,
                                    std::uint32_t last_state_number)
-    : feeders_(publication.feeders),
+    : actuators_(publication.list_actuators()),
       is_test_(publication.is_test),
-      commands_(feeders_.size()),
-      is_unanswered_(feeders_.size()),
-      publisher_(publication.block, feeders_.size() * members_per_command,
+      commands_(actuators_.size()),
+      is_unanswered_(actuators_.size()),
+      publisher_(publication.block, actuators_.size() * members_per_command,
                  {min_interval, max_interval, publication.is_test}) {
   publisher_.reset_counters(last_state_number);
   start_state(now);
@@ -27,15 +27,16 @@ CommandPublisher::CommandPublisher(const Publication& publication, Duration min_
 
 bool CommandPublisher::accepts_command(const BreakerCommand& command) const {
   return is_test_ == (command.event && command.event->is_test) &&
-         std::ranges::count(feeders_, command.actuator.get_feeder()) > 0;
+         (command.action == BreakerAction::trip || !command.actuator.is_unit()) &&
+         std::ranges::count(actuators_, command.actuator) > 0;
 }
 
 bool CommandPublisher::set_command(const BreakerCommand& command) {
   if (!accepts_command(command)) {
     return false;
   }
-  const auto index = static_cast<std::size_t>(
-      std::ranges::find(feeders_, command.actuator.get_feeder()) - feeders_.begin());
+  const auto index = static_cast<std::size_t>(std::ranges::find(actuators_, command.actuator) -
+                                              actuators_.begin());
   commands_[index] = command;
   is_unanswered_[index] = !is_test_;
   has_changed_ = true;
@@ -45,8 +46,7 @@ bool CommandPublisher::set_command(const BreakerCommand& command) {
 void CommandPublisher::observe_position(const PointSample& sample) {
   for (std::size_t index = 0; index < commands_.size(); ++index) {
     const auto& command = commands_[index];
-    if (command && sample.is_valid &&
-        sample.point == PointId{PointKind::feeder, command->actuator.get_feeder()}) {
+    if (command && sample.is_valid && sample.point == get_point(command->actuator)) {
       is_unanswered_[index] = sample.is_closed != (command->action == BreakerAction::close);
     }
   }
@@ -56,9 +56,9 @@ bool CommandPublisher::has_command() const {
   return std::ranges::any_of(commands_, [](const auto& command) { return command.has_value(); });
 }
 
-bool CommandPublisher::has_feeder_command(FeederId feeder) const {
+bool CommandPublisher::has_command_for(PointId point) const {
   return std::ranges::any_of(commands_, [&](const auto& command) {
-    return command && command->actuator.get_feeder() == feeder;
+    return command && get_point(command->actuator) == point;
   });
 }
 

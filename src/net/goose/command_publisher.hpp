@@ -11,14 +11,16 @@ class CommandPublisher {
   CommandPublisher(const Publication& publication, Duration min_interval, Duration max_interval,
                    TimePoint now, std::uint32_t last_state_number = 0);
 
+  /// No publication accepts the close of a unit.
   bool accepts_command(const BreakerCommand& command) const;
-  /// Replaces the feeder's command; call poll_message next. Returns false if the command belongs
+  /// Replaces the actuator's command; call poll_message next. Returns false if the command belongs
   /// to another publication.
   bool set_command(const BreakerCommand& command);
   /// A real command is repeated at min_interval until its breaker reports the commanded position.
   void observe_position(const PointSample& sample);
   bool has_command() const;
-  bool has_feeder_command(FeederId feeder) const;
+  /// Whether the actuator with this point has a command.
+  bool has_command_for(PointId point) const;
 
   TimePoint get_deadline() const;
   /// Withdraws expired commands, then returns the message that is due, if any.
@@ -30,11 +32,11 @@ class CommandPublisher {
  private:
   void start_state(TimePoint now);
 
-  std::vector<FeederId> feeders_;
+  std::vector<ActuatorId> actuators_;
   bool is_test_;
-  /// Parallel to feeders_.
+  /// Parallel to actuators_.
   std::vector<std::optional<BreakerCommand>> commands_;
-  /// Parallel to feeders_: the breaker has not reported the commanded position yet.
+  /// Parallel to actuators_: the breaker has not reported the commanded position yet.
   std::vector<bool> is_unanswered_;
   std::vector<Member> members_;
   Publisher publisher_;

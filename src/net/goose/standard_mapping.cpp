@@ -140,6 +140,20 @@ void add_substation_points(SubstationId substation, std::span<const PointId> sub
   }
 }
 
+// A plant's equipment subscribes to blocks that carry no feeder's command.
+void add_unit_commands(SubstationId substation, const UnitSet& units, bool is_test,
+                       StationLanConfig& config) {
+  const std::string_view name = is_test ? "UnitCheck" : "UnitTrip";
+  for (const auto chunk : split_into_chunks(units, commands_per_publication)) {
+    config.publications.push_back(
+        {.block = make_control_block(
+             make_device_name(fmt::format("S{}RAS", substation), name, config.publications), name,
+             first_trip_app_id, config.publications),
+         .is_test = is_test,
+         .units = {chunk.begin(), chunk.end()}});
+  }
+}
+
 void add_monitored_element(const ElementSettings& settings, std::size_t relay_count,
                            bool has_voltage, StationLanConfig& config) {
   config.elements.push_back(settings);

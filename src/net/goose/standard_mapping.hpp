@@ -27,6 +27,8 @@ StationLanConfig make_detector_lan_config(const GridModel& grid, std::uint32_t d
 // does not use.
 void add_substation_points(SubstationId substation, std::span<const PointId> substation_points,
                            StationLanConfig& config);
+void add_unit_commands(SubstationId substation, const UnitSet& units, bool is_test,
+                       StationLanConfig& config);
 void add_monitored_element(const ElementSettings& settings, std::size_t relay_count,
                            bool has_voltage, StationLanConfig& config);
 

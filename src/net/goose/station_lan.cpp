@@ -96,8 +96,7 @@ struct StationLan::State {
     return std::ranges::any_of(subscribers, [&](const goose::Subscriber& subscriber) {
       return !subscriber.has_message() &&
              std::ranges::any_of(subscriber.get_samples(), [&](const PointSample& sample) {
-               return sample.point.kind == PointKind::feeder &&
-                      publisher.has_feeder_command(sample.point.index);
+               return publisher.has_command_for(sample.point);
              });
     });
   }
@@ -178,7 +177,7 @@ void StationLan::publish(std::span<const BreakerCommand> commands, TimePoint now
 bool StationLan::is_delivered(const BreakerCommand& command) const {
   const auto is_mapped = [&](const auto& publisher) { return publisher.accepts_command(command); };
   const auto is_unconfirmed = [&](const goose::Subscriber& subscriber) {
-    return subscriber.has_point({PointKind::feeder, command.actuator.get_feeder()}) &&
+    return subscriber.has_point(get_point(command.actuator)) &&
            (!subscriber.has_message() || subscriber.is_expired() ||
             subscriber.is_rejecting_commands());
   };

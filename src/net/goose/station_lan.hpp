@@ -40,7 +40,7 @@ class StationLan {
   std::span<const StationMessage> receive(TimePoint now);
 
   /// Sends the commands at once, in one message for each publication that they change, and
-  /// retransmits them until they expire. A command replaces the previous one for its feeder.
+  /// retransmits them until they expire. A command replaces the previous one for its actuator.
   void publish(std::span<const BreakerCommand> commands, TimePoint now);
 
   /// Whether a command of the last publish has left the host, and its bay is heard on the LAN and

@@ -124,8 +124,15 @@ struct Publication {
   /// Functional tests use control blocks of their own, so that they cannot reach a breaker's trip
   /// input or replace a real command.
   bool is_test = false;
-  /// In data set order.
+  /// In data set order, with the units after the feeders.
   std::vector<FeederId> feeders;
+  std::vector<UnitId> units;
+
+  std::vector<ActuatorId> list_actuators() const {
+    std::vector<ActuatorId> actuators(feeders.begin(), feeders.end());
+    actuators.insert(actuators.end(), units.begin(), units.end());
+    return actuators;
+  }
 
   bool operator==(const Publication&) const = default;
 };

@@ -122,14 +122,15 @@ class BlockReader {
   }
 
   Publication read_publication(const TomlValue& table) {
-    table.check_keys({"reference", "data_set", "app_id", "revision", "test", "feeders"});
+    table.check_keys({"reference", "data_set", "app_id", "revision", "test", "feeders", "units"});
     Publication publication{read_control_block(table),
                             table.find("test") && table.get("test").as_bool()};
-    for (const TomlValue& feeder : read_list(table.get("feeders"), max_commands_per_publication)) {
-      publication.feeders.push_back(feeder.as_integer<FeederId>());
-      if (!commanded_feeders_.emplace(publication.feeders.back(), publication.is_test).second) {
-        feeder.throw_error(fmt::format("repeats feeder {}", publication.feeders.back()));
-      }
+    const auto units = table.find("units");
+    if (!units || table.find("feeders")) {
+      publication.feeders = read_actuators<FeederId>(table.get("feeders"), publication);
+    }
+    if (units) {
+      publication.units = read_actuators<UnitId>(*units, publication);
     }
     return publication;
   }
@@ -144,6 +145,19 @@ class BlockReader {
           fmt::format("must have 1 to {} elements, not {}", max_size, elements.size()));
     }
     return elements;
+  }
+
+  template <typename Id>
+  std::vector<Id> read_actuators(const TomlValue& list, const Publication& publication) {
+    std::vector<Id> ids;
+    for (const TomlValue& item :
+         read_list(list, max_commands_per_publication - publication.feeders.size())) {
+      const ActuatorId actuator = ids.emplace_back(Id{item.as_integer<std::uint32_t>()});
+      if (!commanded_actuators_.emplace(actuator, publication.is_test).second) {
+        item.throw_error("repeats " + to_string(actuator));
+      }
+    }
+    return ids;
   }
 
   static std::string read_reference(const TomlValue& value) {
@@ -205,7 +219,7 @@ class BlockReader {
   std::set<std::string> references_;
   std::set<PointId> points_;
   RelayFileReader relays_;
-  std::set<std::pair<FeederId, bool>> commanded_feeders_;
+  std::set<std::pair<ActuatorId, bool>> commanded_actuators_;
 };
 
 Duration read_interval(const TomlValue& root, std::string_view key, Duration default_value) {

@@ -92,8 +92,14 @@ std::string format_station_lan_config(const StationLanConfig& config) {
   }
   for (const Publication& publication : config.publications) {
     text += format_control_block("publication", publication.block);
-    text += fmt::format("test = {}\nfeeders = [{}]\n", publication.is_test,
-                        fmt::join(publication.feeders, ", "));
+    text += fmt::format("test = {}\n", publication.is_test);
+    if (!publication.feeders.empty()) {
+      text += fmt::format("feeders = [{}]\n", fmt::join(publication.feeders, ", "));
+    }
+    if (!publication.units.empty()) {
+      const auto generators = publication.units | std::views::transform(get_generator_index);
+      text += fmt::format("units = [{}]\n", fmt::join(generators, ", "));
+    }
   }
   return text;
 }

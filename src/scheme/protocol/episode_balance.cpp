@@ -4,6 +4,7 @@
 
 #include "scheme/protocol/balance_step.hpp"
 #include "scheme/table/radial_chain.hpp"
+#include "scheme/table/unit_rule.hpp"
 
 namespace ras {
 namespace {
@@ -93,6 +94,11 @@ std::uint64_t EpisodeBalance::count_other_supply(const CommonSection& common,
     const std::uint64_t lost_kw =
         std::min<std::int64_t>(series.start_kw - series.min_level_kw, rule.power_kw);
     supply = rule.supply * lost_kw / rule.power_kw;
+    // A radial line reports the trip of one of its units as a partial loss.
+    if (!common.units.empty()) {
+      const auto relieved = get_members().first(extent_.relieved_count);
+      supply -= std::min(supply, sum_commanded_supply(common, relieved, series.contingency));
+    }
   }
   if (const std::int64_t witnessed_kw = series.witnessed_kw - series.min_level_kw;
       witnessed_kw > rule.max_power_kw) {

@@ -1,6 +1,7 @@
 #include "scheme/protocol/episode_entry.hpp"
 
 #include "scheme/protocol/balance_step.hpp"
+#include "scheme/table/unit_rule.hpp"
 
 namespace ras {
 namespace {
@@ -113,7 +114,8 @@ bool TargetSelector::is_relief_in_doubt(const CommonSection& common,
     return false;
   }
   const EntryExtent extent = balance_.evaluate_events(common, events);
-  return is_near_budget(common, balance_.get_members(), extent, balance_.compute_balance(common));
+  return is_near_cap(common, balance_.get_members()) ||
+         is_near_budget(common, balance_.get_members(), extent, balance_.compute_balance(common));
 }
 
 template <typename Id>

@@ -15,6 +15,34 @@ std::int64_t sum_credits(const ContingencyRule& rule) {
   return total;
 }
 
+/// Indices into CommonSection::units.
+std::span<const std::uint32_t> get_tripped_units(const CommonSection& common, ContingencyId event) {
+  return event < common.contingencies.size() &&
+                 common.contingencies[event].state == ContingencyState::armed
+             ? std::span(common.contingencies[event].units)
+             : std::span<const std::uint32_t>();
+}
+
+/// Calls visit with each unit that the event trips, and that none of earlier does.
+void visit_added_units(const CommonSection& common, std::span<const ContingencyId> earlier,
+                       ContingencyId event, const auto& visit) {
+  for (const std::uint32_t index : get_tripped_units(common, event)) {
+    if (std::ranges::none_of(earlier, [&](ContingencyId other) {
+          return std::ranges::binary_search(get_tripped_units(common, other), index);
+        })) {
+      visit(common.units[index]);
+    }
+  }
+}
+
+/// Calls visit once with each unit that the events trip.
+void visit_tripped_units(const CommonSection& common, std::span<const ContingencyId> events,
+                         const auto& visit) {
+  for (std::size_t index = 0; index < events.size(); ++index) {
+    visit_added_units(common, events.first(index), events[index], visit);
+  }
+}
+
 }  // namespace
 
 std::uint64_t sum_unit_losses(const CommonSection& common, const ContingencyRule& rule) {
@@ -36,27 +64,48 @@ bool is_commanded_loss(const CommonSection& common, std::span<const ContingencyI
     return false;
   }
   const auto position = static_cast<std::size_t>(std::ranges::find(events, id) - events.begin());
-  const auto earlier = events.first(std::min(position, relieved_count));
-  const auto get_tripped_units = [&](ContingencyId event) {
-    return event < common.contingencies.size() &&
-                   common.contingencies[event].state == ContingencyState::armed
-               ? std::span(common.contingencies[event].units)
-               : std::span<const std::uint32_t>();
-  };
   std::uint32_t tripped_count = 0;
-  for (auto event = earlier.begin(); event != earlier.end(); ++event) {
-    for (const std::uint32_t index : get_tripped_units(*event)) {
-      const auto trips_unit = [&](ContingencyId other) {
-        return std::ranges::binary_search(get_tripped_units(other), index);
-      };
-      if (is_own_contingency(common, common.units[index], id) &&
-          std::none_of(earlier.begin(), event, trips_unit) &&
-          ++tripped_count == common.contingencies[id].source_count) {
-        return true;
-      }
-    }
+  visit_tripped_units(common, events.first(std::min(position, relieved_count)),
+                      [&](const ArmedUnit& unit) {
+                        tripped_count += is_own_contingency(common, unit, id) ? 1 : 0;
+                      });
+  return tripped_count >= common.contingencies[id].source_count;
+}
+
+std::uint64_t sum_commanded_supply(const CommonSection& common,
+                                   std::span<const ContingencyId> events, ContingencyId id) {
+  std::uint64_t supply = 0;
+  visit_tripped_units(common, events, [&](const ArmedUnit& unit) {
+    supply += is_own_contingency(common, unit, id) ? unit.supply : 0;
+  });
+  return supply;
+}
+
+bool is_near_cap(const CommonSection& common, std::span<const ContingencyId> events) {
+  const auto sum_added_kw = [&](std::span<const ContingencyId> earlier, ContingencyId event) {
+    std::uint64_t output_kw = 0;
+    visit_added_units(common, earlier, event,
+                      [&](const ArmedUnit& unit) { output_kw += unit.output_kw; });
+    return output_kw;
+  };
+  if (events.empty() || sum_added_kw(events.first(events.size() - 1), events.back()) == 0) {
+    return false;
   }
-  return false;
+  std::uint64_t largest_kw = 0;
+  std::uint64_t second_kw = 0;
+  for (ContingencyId id = 0; id < common.contingencies.size(); ++id) {
+    const std::uint64_t added_kw = sum_added_kw(events, id);
+    second_kw = std::max(second_kw, std::min(largest_kw, added_kw));
+    largest_kw = std::max(largest_kw, added_kw);
+  }
+  // The two largest can trip the same units.
+  std::uint64_t armed_kw = 0;
+  for (const ArmedUnit& unit : common.units) {
+    armed_kw += unit.output_kw;
+  }
+  std::uint64_t output_kw = largest_kw + second_kw;
+  visit_tripped_units(common, events, [&](const ArmedUnit& unit) { output_kw += unit.output_kw; });
+  return std::min(output_kw, armed_kw) > common.max_generation_trip_kw;
 }
 
 /// visit gets the index of the unit, and whether it is lost.

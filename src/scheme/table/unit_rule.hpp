@@ -24,6 +24,14 @@ bool is_own_contingency(const CommonSection& common, const ArmedUnit& unit, Cont
 bool is_commanded_loss(const CommonSection& common, std::span<const ContingencyId> events,
                        std::size_t relieved_count, ContingencyId id);
 
+/// In balance units: the supply of the units that the events trip, and whose own contingency is id.
+std::uint64_t sum_commanded_supply(const CommonSection& common,
+                                   std::span<const ContingencyId> events, ContingencyId id);
+
+/// Whether the last event trips a unit, and two more lines could take the events over the cap. They
+/// can be earlier and still in flight, so a substation then waits for them.
+bool is_near_cap(const CommonSection& common, std::span<const ContingencyId> events);
+
 /// The union of the units of some events. The order of the events is irrelevant.
 class UnitSelection {
  public:

@@ -1,6 +1,9 @@
 #include "arming/optimization/covering_lp.hpp"
 
 #include <algorithm>
+#include <cmath>
+
+#include "base/vectorized.hpp"
 
 namespace ras {
 namespace {
@@ -9,6 +12,26 @@ constexpr double feasibility_tolerance = 1e-6;
 constexpr double min_pivot = 1e-7;
 constexpr double unbounded = 1e15;
 constexpr int max_pivot_count = 200;
+constexpr Eigen::Index block_size = 32;
+using RatioBlock = Eigen::Map<const Eigen::Array<double, block_size, 1>>;
+
+Eigen::Index count_blocks(Eigen::Index variable_count) {
+  return (variable_count + block_size - 1) / block_size;
+}
+
+/// Subtracts factor times the first count elements of source from target.
+void subtract_scaled(double factor, const Eigen::VectorXd& source, Eigen::Index count,
+                     Eigen::VectorXd& target) {
+  if (factor == 0) {
+    return;
+  }
+  run_vectorized([=, values = source.data(), totals = target.data()] {
+#pragma omp simd
+    for (Eigen::Index index = 0; index < count; ++index) {
+      totals[index] -= factor * values[index];
+    }
+  });
+}
 
 }  // namespace
 
@@ -17,7 +40,8 @@ CoveringLp::CoveringLp(const Eigen::VectorXd& costs, const Eigen::VectorXd& uppe
     : variable_count_(costs.size()),
       values_(Eigen::VectorXd::Zero(get_surplus_index(max_row_count))),
       upper_bounds_(Eigen::VectorXd::Constant(values_.size(), unbounded)),
-      reduced_costs_(Eigen::VectorXd::Zero(values_.size())) {
+      reduced_costs_(Eigen::VectorXd::Zero(values_.size())),
+      ratios_(Eigen::VectorXd::Constant(block_size * count_blocks(values_.size()), HUGE_VAL)) {
   upper_bounds_.head(variable_count_) = upper_bounds;
   reduced_costs_.head(variable_count_) = costs;
   for (Eigen::Index row = 0; row < max_row_count; ++row) {
@@ -32,8 +56,8 @@ void CoveringLp::add_row(const Eigen::VectorXd& coefficients, double requirement
   added.coefficients[added.basic + 1] = -1;
   values_[added.basic] = coefficients.dot(get_values()) - requirement;
   for (const Row& row : rows_) {
-    const double factor = added.coefficients[row.basic];
-    added.coefficients -= factor * row.coefficients;
+    subtract_scaled(added.coefficients[row.basic], row.coefficients, count_active(),
+                    added.coefficients);
   }
   rows_.push_back(std::move(added));
 }
@@ -68,27 +92,44 @@ void CoveringLp::move_nonbasic(Eigen::Index variable, double step) {
   }
 }
 
-void CoveringLp::pivot(Row& leaving) {
-  const bool is_below = values_[leaving.basic] < 0;
-  const double bound = is_below ? 0 : upper_bounds_[leaving.basic];
-
-  // The variables that can move the leaving one towards its bound, as a heap by dual ratio.
-  std::vector<std::pair<double, Eigen::Index>> candidates;
-  candidates.reserve(values_.size());
-  for (Eigen::Index variable = 0; variable < get_surplus_index(get_row_count()); ++variable) {
-    const double coefficient = leaving.coefficients[variable];
-    const bool must_increase = (coefficient < 0) == is_below;
-    const bool is_at_lower_bound = values_[variable] < upper_bounds_[variable] / 2;
-    if (std::abs(coefficient) > min_pivot && must_increase == is_at_lower_bound &&
-        upper_bounds_[variable] > 0 && variable != leaving.basic) {
-      candidates.emplace_back(std::abs(reduced_costs_[variable] / coefficient), variable);
+void CoveringLp::compute_ratios(const Row& leaving) {
+  run_vectorized([sign = values_[leaving.basic] < 0 ? -1.0 : 1.0, count = count_active(),
+                  coefficients = leaving.coefficients.data(), values = values_.data(),
+                  bounds = upper_bounds_.data(), costs = reduced_costs_.data(),
+                  ratios = ratios_.data()] {
+#pragma omp simd
+    for (Eigen::Index variable = 0; variable < count; ++variable) {
+      const double direction = values[variable] < bounds[variable] / 2 ? sign : -sign;
+      const double rate = direction * coefficients[variable];
+      // Terms and not a condition, so that the loop is vectorized.
+      ratios[variable] = std::abs(costs[variable]) / std::max(rate, min_pivot) +
+                         (rate > min_pivot ? 0 : HUGE_VAL) + (bounds[variable] > 0 ? 0 : HUGE_VAL);
     }
+  });
+  ratios_[leaving.basic] = HUGE_VAL;
+  block_ratios_.resize(count_blocks(count_active()));
+  for (Eigen::Index block = 0; block < std::ssize(block_ratios_); ++block) {
+    block_ratios_[block] = RatioBlock(&ratios_[block * block_size]).minCoeff();
   }
-  std::ranges::make_heap(candidates, std::greater{});
+}
 
-  for (auto end = candidates.end(); end != candidates.begin(); --end) {
-    const Eigen::Index entering = candidates.front().second;
-    std::pop_heap(candidates.begin(), end, std::greater{});
+std::optional<Eigen::Index> CoveringLp::extract_entering_variable() {
+  const auto lowest = std::ranges::min_element(block_ratios_);
+  if (!std::isfinite(*lowest)) {
+    return std::nullopt;
+  }
+  double* const block = &ratios_[(lowest - block_ratios_.begin()) * block_size];
+  double* const ratio = std::find(block, block + block_size - 1, *lowest);
+  *ratio = HUGE_VAL;
+  *lowest = RatioBlock(block).minCoeff();
+  return ratio - ratios_.data();
+}
+
+void CoveringLp::pivot(Row& leaving) {
+  const double bound = values_[leaving.basic] < 0 ? 0 : upper_bounds_[leaving.basic];
+  compute_ratios(leaving);
+  while (const std::optional<Eigen::Index> variable = extract_entering_variable()) {
+    const Eigen::Index entering = *variable;
     const double step = (values_[leaving.basic] - bound) / leaving.coefficients[entering];
     if (std::abs(step) > upper_bounds_[entering] + feasibility_tolerance) {
       move_nonbasic(entering, std::copysign(upper_bounds_[entering], step));
@@ -97,13 +138,14 @@ void CoveringLp::pivot(Row& leaving) {
     move_nonbasic(entering, step);
     values_[leaving.basic] = bound;
     leaving.basic = entering;
-    leaving.coefficients /= double{leaving.coefficients[entering]};
+    leaving.coefficients.head(count_active()) /= double{leaving.coefficients[entering]};
     for (Row& row : rows_) {
       if (&row != &leaving) {
-        row.coefficients -= double{row.coefficients[entering]} * leaving.coefficients;
+        subtract_scaled(row.coefficients[entering], leaving.coefficients, count_active(),
+                        row.coefficients);
       }
     }
-    reduced_costs_ -= double{reduced_costs_[entering]} * leaving.coefficients;
+    subtract_scaled(reduced_costs_[entering], leaving.coefficients, count_active(), reduced_costs_);
     return;
   }
   // The shortfalls make every row feasible, so only rounding error can exhaust the candidates.

@@ -9,6 +9,7 @@
 // method with bound flipping then needs a few pivots for each row, however many variables move.
 
 #include <Eigen/Core>
+#include <optional>
 #include <vector>
 
 namespace ras {
@@ -43,6 +44,12 @@ class CoveringLp {
   Eigen::Index get_surplus_index(Eigen::Index row) const { return variable_count_ + 2 * row; }
   double get_infeasibility(const Row& row) const;
   void move_nonbasic(Eigen::Index variable, double step);
+  /// The number of variables of the present rows. Later elements of a vector do not change yet.
+  Eigen::Index count_active() const { return get_surplus_index(get_row_count()); }
+  /// Fills ratios_ and block_ratios_ for the variables that can move the leaving one to its bound.
+  void compute_ratios(const Row& leaving);
+  /// Removes the lowest of those ratios, and returns its variable.
+  std::optional<Eigen::Index> extract_entering_variable();
   void pivot(Row& leaving);
 
   Eigen::Index variable_count_;
@@ -51,6 +58,10 @@ class CoveringLp {
   Eigen::VectorXd upper_bounds_;
   Eigen::VectorXd reduced_costs_;
   std::vector<Row> rows_;
+  /// By variable: its dual ratio in the present pivot, or infinity. A pivot takes few of them, so
+  /// the minimum of each block of variables serves in place of a heap.
+  Eigen::VectorXd ratios_;
+  std::vector<double> block_ratios_;
 };
 
 }  // namespace ras

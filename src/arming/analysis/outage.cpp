@@ -73,10 +73,7 @@ void Outage::compute_flows(const FlowVector& shed_effect, FlowVector& flows) con
                    transfers[1] * second[row] + transfers[2] * third[row];
     }
   });
-  for (const std::uint32_t unit : units_) {
-    flows += float(model_->unit_trips_->get_units()[unit].output_mw) *
-             model_->unit_effects_.get_column(unit).head(count);
-  }
+  model_->unit_effects_.add_effects(units_, flows);
   for (const ContingencyId contingency : contingencies_) {
     for (const std::uint32_t row : model_->own_rows_[contingency]) {
       flows[row] = 0;
@@ -125,10 +122,7 @@ void Outage::compute_max_excesses(const FlowVector& flows, const FlowVector& thr
       excess[row] = std::abs(flow[row]) + max_margin + deficit_mw * slope[row] - threshold[row];
     }
   });
-  for (const std::uint32_t unit : units_) {
-    excesses += model_->unit_effects_.get_max_error_mw(unit) *
-                model_->unit_effects_.get_column(unit).head(count).cwiseAbs();
-  }
+  model_->unit_effects_.add_error_bounds(units_, excesses);
 }
 
 bool Outage::opens_row(std::uint32_t row) const {

@@ -1,5 +1,7 @@
 #include "arming/analysis/unit_effects.hpp"
 
+#include "base/vectorized.hpp"
+
 namespace ras {
 namespace {
 
@@ -66,6 +68,40 @@ float UnitEffects::bound_error(const UnitIndices& units, const RowSum& sum) cons
     error += units_[unit].max_error_mw * std::abs(get_unit_effect(unit, sum));
   }
   return error;
+}
+
+// Each pass over sum adds four columns. An absent one has a weight of 0.
+template <typename Transform>
+void UnitEffects::add_columns(const UnitIndices& units, float Unit::*weight, Transform transform,
+                              FlowVector& sum) const {
+  for (std::size_t begin = 0; begin < units.size(); begin += 4) {
+    const auto get_vector = [&](std::size_t index) {
+      return index < units.size()
+                 ? ScaledVector{units_[units[index]].*weight, columns_.col(units[index]).data()}
+                 : ScaledVector{0, columns_.col(units[begin]).data()};
+    };
+    run_vectorized([first = get_vector(begin), second = get_vector(begin + 1),
+                    third = get_vector(begin + 2), fourth = get_vector(begin + 3), transform,
+                    values = sum.data(), count = sum.size()] {
+#pragma omp simd
+      for (Eigen::Index row = 0; row < count; ++row) {
+        values[row] += first.weight * transform(first.values[row]) +
+                       second.weight * transform(second.values[row]) +
+                       third.weight * transform(third.values[row]) +
+                       fourth.weight * transform(fourth.values[row]);
+      }
+    });
+  }
+}
+
+void UnitEffects::add_effects(const UnitIndices& units, FlowVector& flows) const {
+  add_columns(
+      units, &Unit::output_mw, [](float effect) { return effect; }, flows);
+}
+
+void UnitEffects::add_error_bounds(const UnitIndices& units, FlowVector& bounds) const {
+  add_columns(
+      units, &Unit::max_error_mw, [](float effect) { return std::abs(effect); }, bounds);
 }
 
 // The inertia shares an imbalance by participation at first, and the governors then stop at their

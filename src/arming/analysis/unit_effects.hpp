@@ -36,6 +36,10 @@ class UnitEffects {
   /// Bounds the magnitude of the rest of their effect.
   float bound_error(const UnitIndices& units, const RowSum& sum) const;
 
+  /// compute_effect and bound_error of the first rows, added to the elements of a vector.
+  void add_effects(const UnitIndices& units, FlowVector& flows) const;
+  void add_error_bounds(const UnitIndices& units, FlowVector& bounds) const;
+
   /// What the governors add to a flow beyond the outage model, in the direction (+1 or -1, or 0 for
   /// either), at an imbalance of deficit_mw. It includes the CapacityEffect, and can be negative.
   float compute_response_margin(const UnitIndices& units, const RowSum& sum, float direction,
@@ -59,6 +63,9 @@ class UnitEffects {
   };
 
   float get_unit_effect(std::uint32_t unit, const RowSum& sum) const;
+  template <typename Transform>
+  void add_columns(const UnitIndices& units, float Unit::*weight, Transform transform,
+                   FlowVector& sum) const;
 
   const CapacityEffect* capacity_effect_ = nullptr;
   float max_deficit_mw_ = 0;

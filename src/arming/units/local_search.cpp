@@ -52,8 +52,8 @@ void LocalSearch::dive() {
   }
   UnitSolution solution = program_.solve(lower, upper);
   for (int depth = 0; depth < max_dive_depth && solution.is_feasible; ++depth) {
-    const UnitIndices rounded_down = list_units_above(solution.trips, 1 - trip_tolerance);
-    const UnitIndices rounded_up = list_units_above(solution.trips, trip_tolerance);
+    const UnitIndices rounded_down = list_indices_above(solution.trips, 1 - trip_tolerance);
+    const UnitIndices rounded_up = list_indices_above(solution.trips, trip_tolerance);
     evaluate_set(rounded_down);
     evaluate_set(rounded_up);
     UnitIndices fractional;

@@ -15,16 +15,26 @@ constexpr double margin_tolerance_mw = 0.05;
 /// The index of the row that bounds the surplus.
 constexpr std::size_t surplus_row = 0;
 
+double sum_products(std::span<const std::uint32_t> indices, const Eigen::VectorXd& first,
+                    const Eigen::VectorXd& second) {
+  double total = 0;
+  for (const std::uint32_t index : indices) {
+    total += first[index] * second[index];
+  }
+  return total;
+}
+
 }  // namespace
 
-UnitIndices list_units_above(const Eigen::VectorXd& trips, double threshold) {
-  UnitIndices units;
-  for (std::uint32_t unit = 0; unit < trips.size(); ++unit) {
-    if (trips[unit] > threshold) {
-      units.push_back(unit);
-    }
+std::vector<std::uint32_t> list_indices_above(const Eigen::VectorXd& values, double threshold) {
+  std::vector<std::uint32_t> indices(values.size());
+  std::size_t count = 0;
+  for (std::uint32_t index = 0; index < values.size(); ++index) {
+    indices[count] = index;
+    count += values[index] > threshold ? 1 : 0;
   }
-  return units;
+  indices.resize(count);
+  return indices;
 }
 
 UnitProgram::UnitProgram(const OutageModel& outages, const ShedOrder& order,
@@ -72,7 +82,7 @@ UnitProgram::UnitProgram(const OutageModel& outages, const ShedOrder& order,
 }
 
 UnitProgram::Point UnitProgram::make_point(const UnitSolution& solution) const {
-  const UnitIndices units = list_units_above(solution.trips, 0.5);
+  const UnitIndices units = list_indices_above(solution.trips, 0.5);
   Point point{Outage(outages_, {problem_.contingency}, units),
               solution.shed_mw,
               {},
@@ -102,8 +112,8 @@ void UnitProgram::linearize_margin(const Point& point, Row& row) const {
 
 UnitSolution UnitProgram::solve(const Eigen::VectorXd& lower, const Eigen::VectorXd& upper) {
   rows_[surplus_row].requirement =
-      surplus_requirement_ + trips_.compute_max_substation_mw(list_units_above(lower, 0));
-  const UnitIndices free_units = list_units_above(upper - lower, 0);
+      surplus_requirement_ + trips_.compute_max_substation_mw(list_indices_above(lower, 0));
+  const UnitIndices free_units = list_indices_above(upper - lower, 0);
   UnitSolution solution{Eigen::VectorXd::Zero(load_costs_.size()), lower};
   for (int count = 0; count < max_linearization_count; ++count) {
     const Point point = make_point(solution);
@@ -168,6 +178,9 @@ std::optional<std::size_t> UnitProgram::find_violated_row(
     const UnitSolution& solution, double tolerance_mw,
     std::span<const std::size_t> ignored_rows) const {
   const double deficit_mw = outputs_mw_.dot(solution.trips) - solution.shed_mw.sum();
+  // Few buses shed, and few units trip.
+  const std::vector<std::uint32_t> groups = list_indices_above(solution.shed_mw, 0);
+  const UnitIndices units = list_indices_above(solution.trips, 0);
   std::optional<std::size_t> worst;
   double max_violation_mw = tolerance_mw;
   for (std::size_t index = 0; index < rows_.size(); ++index) {
@@ -176,7 +189,8 @@ std::optional<std::size_t> UnitProgram::find_violated_row(
     }
     const Row& row = rows_[index];
     const double violation_mw = row.requirement + row.margin_mw + row.slope * deficit_mw -
-                                row.load.dot(solution.shed_mw) - row.units.dot(solution.trips);
+                                sum_products(groups, row.load, solution.shed_mw) -
+                                sum_products(units, row.units, solution.trips);
     if (violation_mw > max_violation_mw) {
       max_violation_mw = violation_mw;
       worst = index;
@@ -195,7 +209,7 @@ bool UnitProgram::add_branch_row(const UnitSolution& solution) {
     }
   }
   // The outage has the rounded units.
-  for (const std::uint32_t unit : list_units_above(solution.trips, 0)) {
+  for (const std::uint32_t unit : list_indices_above(solution.trips, 0)) {
     const double rounding = (solution.trips[unit] > 0.5 ? 1 : 0) - solution.trips[unit];
     injections.push_back({trips_.get_units()[unit].bus, rounding * outputs_mw_[unit]});
   }

@@ -43,8 +43,8 @@ struct UnitSolution {
   double get_cost() const { return load_cost + unit_cost; }
 };
 
-/// The units whose element of trips exceeds threshold.
-UnitIndices list_units_above(const Eigen::VectorXd& trips, double threshold);
+/// The indices of the values that exceed threshold.
+std::vector<std::uint32_t> list_indices_above(const Eigen::VectorXd& values, double threshold);
 
 class UnitProgram {
  public:

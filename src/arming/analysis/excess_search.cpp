@@ -186,8 +186,12 @@ class ExcessSearch {
   }
 
   void check_set(const ContingencySet& set) {
-    const double limit_mw = limits_.compute_max_shed_mw(set) + tolerance_mw;
-    for (int round = 0; bound_load_mw(set) > limit_mw; ++round) {
+    for (int round = 0;; ++round) {
+      // A reduction can change the set's units, and with them its limit.
+      const double limit_mw = limits_.compute_max_shed_mw(set) + tolerance_mw;
+      if (bound_load_mw(set) <= limit_mw) {
+        return;
+      }
       table_.compute_members(set, entry_);
       const double excess_mw = compute_excess_mw(set, limit_mw);
       if (excess_mw <= 0) {

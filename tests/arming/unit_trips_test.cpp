@@ -111,6 +111,18 @@ TEST_F(UnitTripsTest, CheapestUnitIsTripped) {
   EXPECT_THAT(list_units(compute_with_units(), {line}), ElementsAre(plant.units[2]));
 }
 
+TEST_F(UnitTripsTest, CostlierUnitIsPreferredToOneThatTakesOverHalfOfTheCap) {
+  model.generators[get_generator_index(plant.units[0])].output_mw += 5;
+  model.generators[get_generator_index(plant.units[1])].output_mw -= 5;
+  model.trippable_units[0].cost = 0.03;
+  reset_state();
+  ASSERT_THAT(list_units(compute_with_units(), {line}), ElementsAre(plant.units[0]));
+  model.max_generation_trip_mw = 2.2 * ExportPlant::unit_mw;
+  const ComputedTable computed = compute_with_units();
+  EXPECT_THAT(list_units(computed, {line}), ElementsAre(testing::Ne(plant.units[0])));
+  EXPECT_FALSE(is_alarmed(computed.details, Contingencies{line, other_plant.lines[0]}));
+}
+
 TEST_F(UnitTripsTest, SingleLeavesAtMostHalfOfTheHeadroom) {
   settings.balance_margin_percent = 85;
   const ComputedTable computed = compute_with_units();

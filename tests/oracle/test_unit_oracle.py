@@ -21,6 +21,12 @@ def test_units_meet_every_bound_on_a_stressed_case():
     assert study.run_checks() == []
 
 
+def test_units_secure_every_single_although_a_cut_leaves_little_surplus():
+    path = get_case_path("case_ACTIVSg200")
+    table = compute_table(make_grid("--case", path, "--stressed", "--contingencies", 300, *UNITS))
+    assert {entry["insecurity"] for entry in table.details["contingencies"]} == {"none"}
+
+
 def test_unit_mw_is_the_output_of_the_entrys_units_and_respects_the_cap():
     size = ("--substations", 240, "--zones", 8, "--feeders", 1200, "--contingencies", 60)
     singles = [[index] for index in range(60)]

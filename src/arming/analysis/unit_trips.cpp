@@ -72,6 +72,17 @@ bool UnitTrips::exceeds_cap(const UnitIndices& indices) const {
   return sum_max_output_kw(indices) > limits_.cap_kw;
 }
 
+double UnitTrips::compute_cap_penalty(const UnitIndices& indices) const {
+  // Weighed in journal/unit-planner.md.
+  constexpr double pair_penalty = 1.6;
+  constexpr double triple_penalty = 1.2;
+  const std::uint64_t output_kw = sum_max_output_kw(indices);
+  if (2 * output_kw > limits_.cap_kw) {
+    return pair_penalty;
+  }
+  return 3 * output_kw > limits_.cap_kw ? triple_penalty : 1;
+}
+
 std::vector<ContingencySet> UnitTrips::list_sets_above_cap(
     std::vector<ContingencyId> contingencies) const {
   std::vector<std::uint64_t> outputs_kw(selections_.size());

@@ -85,7 +85,11 @@ class UnitTrips {
   }
   /// The most output that stays connected if one breaker or one substation fails.
   double compute_max_substation_mw(const UnitIndices& indices) const;
+  std::uint64_t sum_max_output_kw(const UnitIndices& indices) const;
   bool exceeds_cap(const UnitIndices& indices) const;
+  /// Multiplies the cost of a line's entry. It is above 1 if two or three entries of this output
+  /// would exceed the cap together, and so be alarmed.
+  double compute_cap_penalty(const UnitIndices& indices) const;
   /// Whether one contingency may trip these.
   bool fits_single(const UnitIndices& indices) const {
     return !exceeds_cap(indices) && sum_output_mw(indices) <= limits_.max_single_mw;
@@ -95,8 +99,6 @@ class UnitTrips {
   std::vector<ContingencySet> list_sets_above_cap(std::vector<ContingencyId> contingencies) const;
 
  private:
-  std::uint64_t sum_max_output_kw(const UnitIndices& indices) const;
-
   std::vector<AvailableUnit> units_;
   UnitLimits limits_;
   std::vector<std::uint32_t> source_counts_;

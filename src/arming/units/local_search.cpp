@@ -20,7 +20,7 @@ LocalSearch::LocalSearch(UnitProgram program, const UnitTrips& trips, double rou
       excluded_unit_(excluded_unit) {}
 
 bool LocalSearch::can_evaluate(const UnitIndices& set) const {
-  return !costs_.contains(set) && trips_.fits_single(set) &&
+  return !costs_.contains(set) && program_.allows_units(set) &&
          std::ranges::count(set, excluded_unit_) == 0;
 }
 

@@ -77,7 +77,7 @@ UnitProgram::UnitProgram(const OutageModel& outages, const ShedOrder& order,
            {ones, -losses_mw, -problem_.headroom_mw - initial_mw},
            {-ones, losses_mw, initial_mw - problem_.max_relief_mw},
            {-ones, 0 * losses_mw, initial_mw - limits.caps_mw[id]},
-           {0 * ones, -map_units(get_max_output_mw), trips_.get_limits().cap_kw / -1e3},
+           {0 * ones, -map_units(get_max_output_mw), problem_.max_output_kw / -1e3},
            {0 * ones, -outputs_mw_, -trips_.get_limits().max_single_mw}};
 }
 

@@ -24,6 +24,8 @@ struct UnitProblem {
   /// The deficit that the entry may leave, and the bound on its load beyond the deficit.
   double headroom_mw = 0;
   double max_relief_mw = 0;
+  /// Bounds the sum of AvailableUnit::max_output_kw. It is at most the cap.
+  std::uint32_t max_output_kw = 0;
   /// Whether relief below ShedOrder::min_relief counts once a solution has it.
   bool counts_incidental_relief = false;
 };
@@ -52,6 +54,9 @@ class UnitProgram {
   UnitProgram(const OutageModel& outages, const ShedOrder& order, const ShedLimits& limits,
               UnitProblem problem);
 
+  bool allows_units(const UnitIndices& units) const {
+    return trips_.fits_single(units) && trips_.sum_max_output_kw(units) <= problem_.max_output_kw;
+  }
   /// lower and upper bound y, and each of their elements is 0 or 1.
   UnitSolution solve(const Eigen::VectorXd& lower, const Eigen::VectorXd& upper);
 

@@ -29,6 +29,14 @@ std::vector<UnitIndices> select_cheapest_sets(const std::map<UnitIndices, double
   return sets;
 }
 
+struct PassOptions {
+  /// See UnitProblem.
+  bool counts_incidental_relief = false;
+  /// A set's output is at most the cap over this.
+  std::uint32_t cap_divisor = 1;
+  std::optional<std::uint32_t> excluded_unit;
+};
+
 /// The passes for one line, and the costs of the sets that have had a full plan.
 class LineSearch {
  public:
@@ -51,9 +59,18 @@ class LineSearch {
   /// then use some incidental relief, but not all that the program finds.
   void run_passes() {
     const FlowVector limits = last_resort_target * table_.get_outages().get_limits();
-    run_pass(table_.get_outages().get_targets(), false, std::nullopt);
-    run_pass(limits, false, std::nullopt);
-    run_pass(limits, true, std::nullopt);
+    run_pass(table_.get_outages().get_targets(), {});
+    run_pass(limits, {});
+    run_pass(limits, {.counts_incidental_relief = true});
+    // The programs know no penalty for a large share of the cap, so these passes bound that share.
+    for (const std::uint32_t divisor : {2, 3}) {
+      const std::vector<UnitIndices> best = select_cheapest_sets(costs_, 1, max_cost_);
+      if (!best.empty() &&
+          divisor * get_trips().sum_max_output_kw(best[0]) > get_trips().get_limits().cap_kw) {
+        run_pass(table_.get_outages().get_targets(), {.cap_divisor = divisor});
+        run_pass(limits, {.cap_divisor = divisor});
+      }
+    }
   }
 
   /// The cheapest sets are much alike. So the best one without each of the largest units follows,
@@ -69,7 +86,7 @@ class LineSearch {
         return std::ranges::binary_search(set, unit);
       };
       if (std::ranges::all_of(sets, has_unit)) {
-        run_pass(table_.get_outages().get_targets(), false, unit);
+        run_pass(table_.get_outages().get_targets(), {.excluded_unit = unit});
         const std::vector<UnitIndices> all = select_cheapest_sets(costs_, SIZE_MAX, max_cost_);
         if (const auto found = std::ranges::find_if_not(all, has_unit); found != all.end()) {
           sets.push_back(*found);
@@ -82,16 +99,17 @@ class LineSearch {
  private:
   const UnitTrips& get_trips() const { return *table_.get_outages().get_unit_trips(); }
 
-  void run_pass(const FlowVector& targets, bool counts_incidental_relief,
-                std::optional<std::uint32_t> excluded_unit) {
+  void run_pass(const FlowVector& targets, const PassOptions& options) {
     UnitProblem problem{id_,
                         planner_.make_initial_shed(id_),
                         targets,
                         planner_.get_single_headroom_mw(),
                         planner_.compute_relief_bound_mw(id_),
-                        counts_incidental_relief};
+                        get_trips().get_limits().cap_kw / options.cap_divisor,
+                        options.counts_incidental_relief};
     LocalSearch search({table_.get_outages(), table_.get_order(), limits_, std::move(problem)},
-                       get_trips(), table_.get_order().get_mean_load_mw() / 4, excluded_unit);
+                       get_trips(), table_.get_order().get_mean_load_mw() / 4,
+                       options.excluded_unit);
     search.evaluate_set({});
     for (const UnitIndices& set : select_cheapest_sets(costs_, 1, HUGE_VAL)) {
       search.evaluate_set(set);

@@ -1,5 +1,7 @@
 #include "arming/units/unit_program.hpp"
 
+#include <utility>
+
 #include "arming/optimization/covering_lp.hpp"
 
 namespace ras {
@@ -12,6 +14,8 @@ constexpr float flow_tolerance = 1e-4F;
 constexpr int max_linearization_count = 4;
 /// A solution is accepted if its own margins take a row this far beyond its requirement.
 constexpr double margin_tolerance_mw = 0.05;
+/// The first one is, if they also differ this little from those that it was solved with.
+constexpr double first_margin_tolerance_mw = 0.5;
 /// The index of the row that bounds the surplus.
 constexpr std::size_t surplus_row = 0;
 
@@ -45,7 +49,8 @@ UnitProgram::UnitProgram(const OutageModel& outages, const ShedOrder& order,
       problem_(std::move(problem)),
       search_(outages, order),
       load_costs_(order.groups.size()),
-      free_mw_(order.groups.size()) {
+      free_mw_(order.groups.size()),
+      last_shed_mw_(Eigen::VectorXd::Zero(load_costs_.size())) {
   for (Eigen::Index index = 0; index < load_costs_.size(); ++index) {
     const BusGroup& group = order.groups[index];
     load_costs_[index] = group.cost;
@@ -110,24 +115,41 @@ void UnitProgram::linearize_margin(const Point& point, Row& row) const {
   }
 }
 
+double UnitProgram::linearize_margins(const UnitSolution& solution) {
+  const Point point = make_point(solution);
+  double max_change_mw = 0;
+  for (std::size_t index = 0; index < rows_.size(); ++index) {
+    Row& row = rows_[index];
+    const double previous_mw = row.margin_mw + row.slope * point.deficit_mw;
+    linearize_margin(point, row);
+    if (std::ranges::count(binding_rows_, index) > 0) {
+      max_change_mw = std::max(
+          max_change_mw, std::abs(row.margin_mw + row.slope * point.deficit_mw - previous_mw));
+    }
+  }
+  return max_change_mw;
+}
+
 UnitSolution UnitProgram::solve(const Eigen::VectorXd& lower, const Eigen::VectorXd& upper) {
   rows_[surplus_row].requirement =
       surplus_requirement_ + trips_.compute_max_substation_mw(list_indices_above(lower, 0));
   const UnitIndices free_units = list_indices_above(upper - lower, 0);
-  UnitSolution solution{Eigen::VectorXd::Zero(load_costs_.size()), lower};
+  UnitSolution solution{last_shed_mw_, lower};
   for (int count = 0; count < max_linearization_count; ++count) {
-    const Point point = make_point(solution);
-    std::ranges::for_each(rows_, [&](Row& row) { linearize_margin(point, row); });
-    if (count > 1 && solution.is_feasible &&
-        !find_violated_row(solution, margin_tolerance_mw, {})) {
+    const double change_mw = linearize_margins(solution);
+    const double tolerance_mw = count == 1 ? first_margin_tolerance_mw : margin_tolerance_mw;
+    if (solution.is_feasible && (count > 1 || change_mw < tolerance_mw) &&
+        !find_violated_row(solution, tolerance_mw, {})) {
       break;
     }
+    const bool had_shed = !solution.shed_mw.isZero();
     solution = solve_linearized(lower, free_units);
     // With no shed and no free unit, the margins were those of this very solution.
-    if (free_units.empty() && solution.shed_mw.isZero() && count == 0) {
+    if (free_units.empty() && !had_shed && solution.shed_mw.isZero()) {
       break;
     }
   }
+  last_shed_mw_ = solution.shed_mw;
   return solution;
 }
 
@@ -146,23 +168,28 @@ UnitSolution UnitProgram::solve_linearized(const Eigen::VectorXd& lower,
   UnitSolution solution{Eigen::VectorXd::Zero(load_costs_.size()), lower};
   std::vector<std::size_t> active_rows;
   std::vector<Eigen::VectorXd> unit_rows;
-  while (program.get_row_count() < CoveringLp::max_row_count) {
-    std::optional<std::size_t> index = find_violated_row(solution, row_tolerance_mw, active_rows);
-    if (!index) {
-      if (!add_branch_row(solution)) {
-        solution.is_feasible = program.get_total_shortfall() <= row_tolerance_mw;
-        break;
-      }
-      index = rows_.size() - 1;
-    }
-    const Row& row = rows_[active_rows.emplace_back(*index)];
+  const auto activate_row = [&](std::size_t index) {
+    const Row& row = rows_[active_rows.emplace_back(index)];
     const Eigen::VectorXd& units = unit_rows.emplace_back(row.units - row.slope * outputs_mw_);
     program.add_row(join_variables(row.load.array() + row.slope, convert_to_mw(units)),
                     row.requirement + row.margin_mw - units.dot(lower));
+  };
+  std::ranges::for_each(std::exchange(binding_rows_, {}), activate_row);
+  while (true) {
     program.solve();
     solution.shed_mw = program.get_values().head(load_costs_.size());
     solution.trips(free_units) =
         program.get_values().tail(free_outputs_mw.size()).cwiseQuotient(free_outputs_mw);
+    if (program.get_row_count() == CoveringLp::max_row_count) {
+      break;
+    }
+    const std::optional<std::size_t> index =
+        find_violated_row(solution, row_tolerance_mw, active_rows);
+    if (!index && !add_branch_row(solution)) {
+      solution.is_feasible = program.get_total_shortfall() <= row_tolerance_mw;
+      break;
+    }
+    activate_row(index.value_or(rows_.size() - 1));
   }
   solution.load_cost =
       load_costs_.dot(solution.shed_mw) + unit_shortfall_cost * program.get_total_shortfall();
@@ -170,6 +197,9 @@ UnitSolution UnitProgram::solve_linearized(const Eigen::VectorXd& lower,
   solution.gradient.setZero(lower.size());
   for (Eigen::Index index = 0; index < std::ssize(unit_rows); ++index) {
     solution.gradient -= program.get_price(index) * unit_rows[index];
+    if (solution.is_feasible && program.is_binding(index)) {
+      binding_rows_.push_back(active_rows[index]);
+    }
   }
   return solution;
 }

@@ -86,6 +86,8 @@ class UnitProgram {
 
   Point make_point(const UnitSolution& solution) const;
   void linearize_margin(const Point& point, Row& row) const;
+  /// Returns the largest change of a binding row's margin at the solution, in MW.
+  double linearize_margins(const UnitSolution& solution);
   /// Solves with the rows and the margins as they are, and adds the branches that it overloads.
   UnitSolution solve_linearized(const Eigen::VectorXd& lower, const UnitIndices& free_units);
   /// Adds a row for the branch that the solution takes furthest above its target, if that has none.
@@ -102,12 +104,16 @@ class UnitProgram {
   /// By bus group.
   Eigen::VectorXd load_costs_;
   Eigen::VectorXd free_mw_;
+  /// Successive solutions are alike, so each starts from the margins at the previous one's shed.
+  Eigen::VectorXd last_shed_mw_;
   /// By unit.
   Eigen::VectorXd outputs_mw_;
   Eigen::VectorXd unit_costs_;
   /// With every unit's breaker opening.
   double surplus_requirement_ = 0;
   std::vector<Row> rows_;
+  /// Indices into rows_. The next program starts with those that bound the previous one.
+  std::vector<std::size_t> binding_rows_;
   std::vector<Loading> loadings_;
 };
 

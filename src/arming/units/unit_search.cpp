@@ -30,6 +30,8 @@ std::vector<UnitIndices> select_cheapest_sets(const std::map<UnitIndices, double
 }
 
 struct PassOptions {
+  /// A dive takes most of a pass. Without this, one follows only if no set is secure yet.
+  bool forces_dive = false;
   /// See UnitProblem.
   bool counts_incidental_relief = false;
   /// A set's output is at most the cap over this.
@@ -59,7 +61,7 @@ class LineSearch {
   /// then use some incidental relief, but not all that the program finds.
   void run_passes() {
     const FlowVector limits = last_resort_target * table_.get_outages().get_limits();
-    run_pass(table_.get_outages().get_targets(), {});
+    run_pass(table_.get_outages().get_targets(), {.forces_dive = true});
     run_pass(limits, {});
     run_pass(limits, {.counts_incidental_relief = true});
     // The programs know no penalty for a large share of the cap, so these passes bound that share.
@@ -67,7 +69,7 @@ class LineSearch {
       const std::vector<UnitIndices> best = select_cheapest_sets(costs_, 1, max_cost_);
       if (!best.empty() &&
           divisor * get_trips().sum_max_output_kw(best[0]) > get_trips().get_limits().cap_kw) {
-        run_pass(table_.get_outages().get_targets(), {.cap_divisor = divisor});
+        run_pass(table_.get_outages().get_targets(), {.forces_dive = true, .cap_divisor = divisor});
         run_pass(limits, {.cap_divisor = divisor});
       }
     }
@@ -111,10 +113,19 @@ class LineSearch {
                        get_trips(), table_.get_order().get_mean_load_mw() / 4,
                        options.excluded_unit);
     search.evaluate_set({});
-    for (const UnitIndices& set : select_cheapest_sets(costs_, 1, HUGE_VAL)) {
-      search.evaluate_set(set);
+    std::vector<UnitIndices> best = select_cheapest_sets(costs_, 1, HUGE_VAL);
+    bool needs_dive = options.forces_dive || best.empty();
+    if (!best.empty()) {
+      std::erase(best[0], options.excluded_unit);
+      search.evaluate_set(best[0]);
     }
-    search.dive();
+    if (options.excluded_unit) {
+      search.improve_best_set();
+      needs_dive = select_cheapest_sets(search.get_costs(), 1, max_cost_).empty();
+    }
+    if (needs_dive) {
+      search.dive();
+    }
     search.improve_best_set();
     std::size_t secure_count = 0;
     for (const UnitIndices& set :

@@ -53,6 +53,7 @@ class TableCalculation {
         radial_lines_(options.uses_level_1_rule ? RadialLines(model, point_.topology.branches)
                                                 : RadialLines()),
         uses_(classify_feeders()),
+        candidates_(list_candidates()),
         balance_(model_, point_, snapshot_, solution_, settings_, radial_lines_),
         credit_(options_.default_table, model_, snapshot_, settings_, point_.feeder_mw,
                 balance_.get_headroom_mw()),
@@ -71,7 +72,7 @@ class TableCalculation {
     const ShedOrder order = make_order();
     DraftTable draft(outages_, order, make_common_section(order));
     SinglePlanner planner = make_planner(draft);
-    UnitCandidates candidates = get_candidates();
+    UnitCandidates candidates = candidates_;
     candidates.resize(model_.contingencies.size());
     run_parallel_for(candidates.size(), options_.thread_count, [&](ContingencyId id) {
       candidates[id] = search_unit_sets(planner, draft, limits_, id, candidates[id]);
@@ -85,16 +86,20 @@ class TableCalculation {
       balance_.skip_separated_load(line, std::span(order.feeders).first(order.available_count));
     }
     DraftTable draft(outages_, order, make_common_section(order));
-    SinglePlanner planner = plan_singles(draft);
+    ComputedTable computed;
+    TableDetails& details = computed.details;
+    describe_state(details);
+    SinglePlanner planner = plan_singles(draft, follow_kept_plan(details));
     if (unit_trips_) {
-      planner.arm_units(get_candidates(), options_.thread_count);
+      planner.arm_units(candidates_, options_.thread_count);
     }
-    planner.trim_singles();
+    if (options_.next_plan != nullptr) {
+      *options_.next_plan = start_plan(details, settings_);
+    }
+    planner.trim_singles(options_.next_plan, options_.thread_count);
     VerificationSummary summary = secure_table(model_, draft, limits_, options_,
                                                balance_.list_insecure_cases(order.available_mw));
 
-    ComputedTable computed;
-    TableDetails& details = computed.details;
     export_table(draft, computed);
     const double safe_surplus_mw = compute_safe_surplus_mw(model_, snapshot_);
     add_storm_budget(draft, limits_, safe_surplus_mw, computed.table.common);
@@ -103,7 +108,6 @@ class TableCalculation {
       assign_balance_loads(computed.table);
     }
     remove_unused_units(computed.table.common);
-    describe_state(details);
     details.safe_surplus_mw = float(safe_surplus_mw);
     details.cascade_limits = balance_.compute_cascade_limits(order.available_mw);
     std::vector<ContingencySet> export_cases =
@@ -129,15 +133,32 @@ class TableCalculation {
   }
 
  private:
-  const UnitCandidates& get_candidates() const {
-    static const UnitCandidates none;
-    return options_.unit_candidates != nullptr ? *options_.unit_candidates : none;
+  /// The units of a kept entry are a candidate too.
+  UnitCandidates list_candidates() const {
+    UnitCandidates candidates =
+        options_.unit_candidates != nullptr ? *options_.unit_candidates : UnitCandidates{};
+    for (ContingencyId id = 0; options_.kept_plan != nullptr && id < options_.kept_plan->singles.size(); ++id) {
+      if (const UnitSet& units = options_.kept_plan->singles[id].units; !units.empty()) {
+        candidates.resize(model_.contingencies.size());
+        if (std::ranges::count(candidates[id], units) == 0) {
+          candidates[id].insert(candidates[id].begin(), units);
+        }
+      }
+    }
+    return candidates;
+  }
+
+  KeptSingles follow_kept_plan(const TableDetails& details) const {
+    const TablePlan* const plan = options_.kept_plan;
+    return plan == nullptr || plan->settings != settings_
+               ? KeptSingles{}
+               : KeptSingles{plan, snapshot_.time, is_steady_state(*plan, details)};
   }
 
   /// A table needs only the units of its candidates.
   std::optional<UnitTrips> list_units(bool includes_all) const {
     UnitSet considered;
-    for (const std::vector<UnitSet>& sets : get_candidates()) {
+    for (const std::vector<UnitSet>& sets : candidates_) {
       append(considered, merge_unique(sets));
     }
     sort_unique(considered);
@@ -304,7 +325,7 @@ class TableCalculation {
     return ranks;
   }
 
-  SinglePlanner make_planner(DraftTable& draft) {
+  SinglePlanner make_planner(DraftTable& draft, const KeptSingles& kept = {}) {
     std::vector<std::vector<Rank>> credited_ranks(model_.contingencies.size());
     for (ContingencyId id = 0; id < credited_ranks.size(); ++id) {
       credited_ranks[id] = list_initial_ranks(draft.get_order(), id);
@@ -315,11 +336,12 @@ class TableCalculation {
             limits_,
             std::move(credited_ranks),
             options_.ac_corrections,
-            unit_trips_ ? &*unit_trips_ : nullptr};
+            unit_trips_ ? &*unit_trips_ : nullptr,
+            kept};
   }
 
-  SinglePlanner plan_singles(DraftTable& draft) {
-    SinglePlanner planner = make_planner(draft);
+  SinglePlanner plan_singles(DraftTable& draft, const KeptSingles& kept = {}) {
+    SinglePlanner planner = make_planner(draft, kept);
     planner.plan_singles(options_.thread_count);
     return planner;
   }
@@ -351,6 +373,7 @@ class TableCalculation {
   FlowSolution solution_;
   RadialLines radial_lines_;
   std::vector<FeederUse> uses_;
+  UnitCandidates candidates_;
   BalanceConstraint balance_;
   DefaultCredit credit_;
   std::optional<UnitTrips> unit_trips_;

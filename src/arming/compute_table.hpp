@@ -1,7 +1,7 @@
 #pragma once
 
 // The arming calculation; docs/arming.md describes it. The result depends only on the model,
-// the snapshot, the settings and the default table, never on thread_count. It depends on time only
+// the snapshot, the settings and the options, but never on thread_count. It depends on time only
 // through ComputeOptions::overdue_token.
 
 #include <stop_token>
@@ -14,6 +14,9 @@
 #include "scheme/protocol/format_level.hpp"
 
 namespace ras {
+
+struct TablePlan;
+struct TriplePlan;
 
 struct ComputeOptions {
   /// The local default, whose shed at degraded substations is credited. May be null.
@@ -39,6 +42,15 @@ struct ComputeOptions {
   /// From search_unit_candidates, of this or an earlier state. If it is null, or without
   /// uses_level_1_rule, the table arms no unit.
   const UnitCandidates* unit_candidates = nullptr;
+  /// If not null, the entries of this plan stay unless they fail or have become wasteful.
+  const TablePlan* kept_plan = nullptr;
+  /// If not null, receives the plan of this table. It must differ from kept_plan.
+  TablePlan* next_plan = nullptr;
+  /// If the search for triples takes more work than this, or is overdue, the table verifies only
+  /// singles, named groups and pairs. See TripleSearchOptions::max_work_count.
+  std::uint64_t max_triple_work_count = UINT64_MAX;
+  /// From an earlier search, or null. A table that verifies no triples has its amendments and alarms.
+  const TriplePlan* kept_triples = nullptr;
 
   std::span<const double> get_ac_limits_mw() const {
     return ac_corrections == nullptr ? std::span<const double>{} : ac_corrections->branch_limits_mw;

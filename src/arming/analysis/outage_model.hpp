@@ -85,6 +85,12 @@ class OutageModel {
   bool has_unit_gains() const { return has_unit_gains_; }
 
   std::uint32_t get_monitored_count() const { return monitored_.size(); }
+  /// nullopt if the branch is open or has no rating.
+  std::optional<std::uint32_t> find_row(std::uint32_t branch) const {
+    const auto found = std::ranges::equal_range(monitored_, branch, {}, &MonitoredBranch::branch);
+    return found.empty() ? std::nullopt
+                         : std::optional<std::uint32_t>(found.begin() - monitored_.begin());
+  }
   std::uint32_t get_element_row(ContingencyId contingency) const {
     return monitored_.size() + contingency;
   }

@@ -23,6 +23,8 @@ struct ShedPlan {
   double shortfall_mw = 0;
   /// The branches that determine the optimum.
   std::vector<std::uint32_t> binding_branches;
+  /// The share of each gap between limit and target that a single's plan has aimed for.
+  float gap_scale = 1;
 
   bool has_shortfall() const { return shortfall_mw > max_shortfall_mw; }
 };

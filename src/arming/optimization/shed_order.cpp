@@ -85,7 +85,7 @@ void group_by_bus(const GridModel& model, const std::vector<float>& zone_costs, 
   std::vector<double> zone_positions(model.zones.size());
   std::vector<std::optional<std::size_t>> group_indices(surcharges.size() * model.buses.size());
   for (Rank rank = 0; rank < available.size(); ++rank) {
-    const RankedFeeder& feeder = available[rank];
+    RankedFeeder& feeder = available[rank];
     if (feeder.is_credited) {
       continue;
     }
@@ -99,6 +99,7 @@ void group_by_bus(const GridModel& model, const std::vector<float>& zone_costs, 
           {feeder.bus, zone_costs[feeder.zone] + surcharge + tie_break, position, feeder.zone});
     }
     ++zone_positions[feeder.zone];
+    feeder.group = *group_index;
     order.groups[*group_index].load_mw += feeder.load_mw;
     order.groups[*group_index].ranks.push_back(rank);
   }
@@ -118,6 +119,25 @@ void sort_as_table(const GridModel& model, const ArmingTable& table,
 }
 
 }  // namespace
+
+std::vector<Rank> ShedOrder::find_commanded_ranks(std::span<const FeederId> feeder_ids) const {
+  std::vector<Rank> found;
+  found.reserve(feeder_ids.size());
+  for (const FeederId feeder : feeder_ids) {
+    if (const auto rank = ranks.at(feeder); rank && !feeders[*rank].is_credited) {
+      found.push_back(*rank);
+    }
+  }
+  std::ranges::sort(found);
+  return found;
+}
+
+std::vector<FeederId> ShedOrder::list_feeder_ids(std::span<const Rank> shed_ranks) const {
+  std::vector<FeederId> feeder_ids(shed_ranks.size());
+  std::ranges::transform(shed_ranks, feeder_ids.begin(),
+                         [&](Rank rank) { return feeders[rank].feeder; });
+  return feeder_ids;
+}
 
 double ShedOrder::compute_load_mw(std::span<const Rank> shed_ranks) const {
   double load_mw = 0;
@@ -241,6 +261,17 @@ ShedOrder make_shed_order(const GridModel& model, const OutageModel& outages,
 void Shed::add_feeders(const OutageModel& outages, const ShedOrder& order,
                        std::span<const Rank> ranks) {
   outages.get_sensitivities().add_effect(add_members(order, ranks), effect);
+}
+
+void Shed::remove_feeders(const OutageModel& outages, const ShedOrder& order,
+                          std::span<const Rank> ranks) {
+  std::vector<BusInjection> injections;
+  injections.reserve(ranks.size());
+  for (const Rank rank : ranks) {
+    members.erase(rank);
+    injections.push_back({order.feeders[rank].bus, -order.feeders[rank].load_mw});
+  }
+  outages.get_sensitivities().add_effect(injections, effect);
 }
 
 std::vector<BusInjection> Shed::add_members(const ShedOrder& order, std::span<const Rank> ranks) {

@@ -19,6 +19,8 @@ struct RankedFeeder {
   bool is_credited = false;
   std::uint32_t segment = 0;
   bool has_failed = false;
+  /// Index into ShedOrder::groups, unless it is credited.
+  std::uint32_t group = 0;
 };
 
 /// A local default opens the feeder once the deficit exceeds deficit_mw, whatever the table says.
@@ -81,6 +83,10 @@ struct ShedOrder {
   double get_mean_load_mw() const {
     return available_mw / double(std::max<std::size_t>(1, available_count));
   }
+  const BusGroup& get_group(Rank rank) const { return groups[feeders[rank].group]; }
+  /// Those of the feeders that a plan may choose, in ascending order.
+  std::vector<Rank> find_commanded_ranks(std::span<const FeederId> feeder_ids) const;
+  std::vector<FeederId> list_feeder_ids(std::span<const Rank> shed_ranks) const;
   double compute_load_mw(std::span<const Rank> shed_ranks) const;
   double compute_load_mw(const RankSet& members) const;
   std::uint32_t round_up_to_units(double power_mw) const;
@@ -112,6 +118,9 @@ struct Shed {
 
   /// Ignores the ranks that are members already.
   void add_feeders(const OutageModel& outages, const ShedOrder& order, std::span<const Rank> ranks);
+  /// The ranks must be members.
+  void remove_feeders(const OutageModel& outages, const ShedOrder& order,
+                      std::span<const Rank> ranks);
   /// add_feeders, except that the caller adds the effect of the returned injections.
   std::vector<BusInjection> add_members(const ShedOrder& order, std::span<const Rank> ranks);
 

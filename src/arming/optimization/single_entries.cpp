@@ -2,8 +2,10 @@
 
 #include <cmath>
 #include <map>
+#include <utility>
 
 #include "arming/analysis/overload_search.hpp"
+#include "arming/optimization/shed_trim.hpp"
 #include "arming/sort_unique.hpp"
 
 namespace ras {
@@ -23,6 +25,20 @@ constexpr double max_nesting_ratio = 1.2;
 constexpr double max_gap_cost_share = 0.07;
 /// An entry that the AC check has solved may be this much larger than a new plan, and one feeder.
 constexpr double max_checked_ratio = 1.05;
+/// The bounds on a kept entry are weighed in journal/kept-plan.md. It may cost this much more than
+/// a new plan.
+constexpr double max_kept_cost_ratio = 1.03;
+/// It is trimmed once that saves this share of its load.
+constexpr double min_saving_share = 0.02;
+/// It is compared with a new plan at once if more than this share of its load changes.
+constexpr double max_unreviewed_change_share = 0.3;
+constexpr double repair_nesting_weight = 0.5;
+
+FlowVector narrow_targets(const OutageModel& outages, float gap_scale) {
+  return gap_scale == 1
+             ? outages.get_targets()
+             : (1 - gap_scale * (1 - outages.get_targets().array())).min(last_resort_target);
+}
 
 /// The first core_share of the load of ranks in each zone. Both are in ascending order.
 std::vector<Rank> select_core(const ShedOrder& order, const std::vector<Rank>& ranks) {
@@ -83,11 +99,11 @@ bool secure_outage(const OutageModel& outages, const ShedOrder& order, const Out
   const double max_gap_cost_mw = max_gap_cost_share * plan.optimum_mw + order.get_mean_load_mw();
   if (goal.targets == nullptr && plan.gap_cost_mw > max_gap_cost_mw) {
     const auto gap_scale = static_cast<float>(max_gap_cost_mw / plan.gap_cost_mw);
-    const FlowVector targets =
-        (1 - gap_scale * (1 - outages.get_targets().array())).min(last_resort_target);
+    const FlowVector targets = narrow_targets(outages, gap_scale);
     ShedGoal narrowed = goal;
     narrowed.targets = &targets;
     if (secure_outage(outages, order, outage, narrowed, max_nested_mw, entry)) {
+      entry.plan.gap_scale = gap_scale;
       return true;
     }
   }
@@ -117,10 +133,12 @@ void plan_shed(const OutageModel& outages, const ShedOrder& order, ContingencyId
   ShedGoal relaxed = goal;
   relaxed.targets = &limits;
   if (try_goal(outage, relaxed)) {
+    entry.plan.gap_scale = 0;
     return;
   }
   relaxed.requirements = {};
   if (!goal.requirements.empty() && try_goal(outage, relaxed)) {
+    entry.plan.gap_scale = 0;
     return;
   }
   goal.max_cost = max_best_effort_cost;
@@ -202,9 +220,135 @@ void assess_single(const OutageModel& outages, const ShedOrder& order, const Out
   outage.compute_flows(entry.shed.effect, entry.flows);
 }
 
+/// Adds to an entry that falls short of the goal, and trims one that exceeds it. Returns false, and
+/// changes nothing, if no addition secures it.
+bool adjust_kept_entry(const OutageModel& outages, const ShedOrder& order, const Outage& outage,
+                       const SingleGoal& goal, SingleEntry& entry) {
+  const double load_mw = order.compute_load_mw(entry.shed.members);
+  const FlowVector targets = narrow_targets(outages, entry.plan.gap_scale);
+  OverloadSearch search(outages, order);
+  const auto meets_requirements = [&](const Shed& shed) {
+    return std::ranges::all_of(goal.requirements, [&](const ShedRequirement& requirement) {
+      return compute_slack_mw(order, requirement, shed.members) >= -ShedPlan::max_shortfall_mw;
+    });
+  };
+  if (load_mw >= goal.deficit_mw && meets_requirements(entry.shed) &&
+      !search.find_overload(outage, entry.shed)) {
+    trim_shed(outages, order, outage,
+              {targets, goal.deficit_mw, goal.requirements, min_saving_share * load_mw}, entry.plan,
+              entry.shed);
+    return true;
+  }
+  Shed shed = entry.shed;
+  const ShedPlan added =
+      optimize_shed(outages, order, outage,
+                    {.deficit_mw = goal.deficit_mw - load_mw,
+                     .max_cost = max_cost,
+                     .nesting_weight = goal.deficit_mw > load_mw ? 0 : repair_nesting_weight,
+                     .targets = &targets,
+                     .max_added_mw = goal.max_shed_mw - load_mw,
+                     .max_relief_mw = goal.max_relief_mw - entry.relief_mw,
+                     .requirements = goal.requirements},
+                    shed);
+  if (added.has_shortfall() || search.find_overload(outage, shed) ||
+      order.compute_load_mw(shed.members) < goal.deficit_mw - ShedPlan::max_shortfall_mw) {
+    return false;
+  }
+  entry.shed = std::move(shed);
+  entry.plan.ranks = merge_unique<Rank>({entry.plan.ranks, added.ranks});
+  append(entry.plan.binding_branches, added.binding_branches);
+  return true;
+}
+
+/// entry has the initial shed. Returns nullopt if the kept entry cannot meet the goal.
+std::optional<SingleEntry> update_kept_entry(const OutageModel& outages, const ShedOrder& order,
+                                             ContingencyId contingency, const SingleGoal& goal,
+                                             SingleEntry entry) {
+  const KeptEntry& kept = *goal.kept;
+  entry.plan = kept.plan;
+  std::erase_if(entry.plan.ranks, [&](Rank rank) { return entry.shed.members.contains(rank); });
+  entry.shed.add_feeders(outages, order, entry.plan.ranks);
+  const double base_mw = entry.relief_mw;
+  // Of a deficit's shed, only a mean feeder or less is the rounding to whole feeders.
+  const auto update_relief = [&] {
+    const double deficit_mw = goal.deficit_mw - entry.initial_mw;
+    entry.plan.relief_mw =
+        std::max(0.0, order.compute_load_mw(entry.plan.ranks) -
+                          (deficit_mw > 0 ? deficit_mw + order.get_mean_load_mw() : 0));
+    entry.relief_mw = base_mw + entry.plan.relief_mw;
+  };
+  update_relief();
+  const double kept_mw = order.compute_load_mw(entry.shed.members);
+  const bool is_adjusted = adjust_kept_entry(
+      outages, order, Outage(outages, {contingency}, outages.get_gain(contingency) != 1), goal,
+      entry);
+  update_relief();
+  const double load_mw = order.compute_load_mw(entry.shed.members);
+  if ((!is_adjusted && (kept.is_secure || load_mw < goal.deficit_mw)) ||
+      load_mw > goal.max_shed_mw || entry.relief_mw > goal.max_relief_mw) {
+    return std::nullopt;
+  }
+  entry.plan.optimum_mw = std::max(0.0, std::clamp(goal.deficit_mw, load_mw - std::max(0.0, kept.waste_mw), load_mw) -
+                                            entry.initial_mw);
+  entry.blocked_relief_mw = is_adjusted ? 0 : kept.blocked_relief_mw;
+  entry.is_unreviewed =
+      !kept.needs_review && std::abs(load_mw - kept_mw) + kept.dropped_mw <=
+                                max_unreviewed_change_share * load_mw + order.get_mean_load_mw();
+  return entry;
+}
+
+double compute_cost(const ShedOrder& order, std::span<const Rank> ranks) {
+  double cost = 0;
+  for (const Rank rank : ranks) {
+    cost += order.get_group(rank).cost * order.feeders[rank].load_mw;
+  }
+  return cost;
+}
+
+/// Both entries have the same initial shed.
+bool is_kept_entry_preferred(const ShedOrder& order, const SingleEntry& kept,
+                             const SingleEntry& fresh) {
+  if (!kept.is_secure || !fresh.is_secure) {
+    return kept.is_secure;
+  }
+  // Lost supply is made up in strict order of priority, however little a zone's cost differs.
+  const auto list_zones = [&](const SingleEntry& entry) {
+    std::vector<ZoneId> zones(entry.plan.ranks.size());
+    std::ranges::transform(entry.plan.ranks, zones.begin(),
+                           [&](Rank rank) { return order.feeders[rank].zone; });
+    sort_unique(zones);
+    return zones;
+  };
+  return (!fresh.plan.binding_branches.empty() || list_zones(fresh) == list_zones(kept)) &&
+         compute_cost(order, kept.plan.ranks) <=
+             max_kept_cost_ratio * compute_cost(order, fresh.plan.ranks);
+}
+
+/// The entry with what it sheds in any case. Its plan has only the branches of the base shed.
+SingleEntry make_initial_entry(const OutageModel& outages, const ShedOrder& order,
+                               const Outage& outage, const ShedPlan& base_plan,
+                               const SingleGoal& goal) {
+  SingleEntry entry{.shed = Shed(outages, order)};
+  entry.shed.add_feeders(outages, order, goal.credited_ranks);
+  const double credited_mw = order.compute_load_mw(entry.shed.members);
+  const std::vector<Rank> base_ranks = select_base_feeders(outages, order, outage, base_plan);
+  const double base_mw = order.compute_load_mw(base_ranks);
+  if (base_mw > 0 && base_mw <= std::min(goal.max_relief_mw, goal.max_shed_mw - credited_mw)) {
+    entry.shed.add_feeders(outages, order, base_ranks);
+    entry.relief_mw = base_mw;
+    entry.plan.binding_branches = base_plan.binding_branches;
+  }
+  if (goal.follows_balance_list) {
+    add_balance_prefix(outages, order, goal, entry.shed);
+  }
+  entry.initial_mw = order.compute_load_mw(entry.shed.members);
+  return entry;
+}
+
 }  // namespace
 
-ShedPlan plan_base_shed(const OutageModel& outages, const ShedOrder& order, double max_mw) {
+ShedPlan plan_base_shed(const OutageModel& outages, const ShedOrder& order, double max_mw,
+                        ShedPlan kept) {
   const Outage intact(outages, {});
   Shed shed(outages, order);
   if (!OverloadSearch(outages, order)
@@ -212,36 +356,60 @@ ShedPlan plan_base_shed(const OutageModel& outages, const ShedOrder& order, doub
     return {};
   }
   const FlowVector targets = outages.get_targets().array() - base_flow_clearance;
-  return optimize_shed(outages, order, intact,
-                       {.max_cost = max_best_effort_cost,
-                        .accepts_shortfall = true,
-                        .targets = &targets,
-                        .max_added_mw = max_mw},
-                       shed);
+  const auto extend_shed = [&](Shed& extended) {
+    return optimize_shed(outages, order, intact,
+                         {.max_cost = max_best_effort_cost,
+                          .accepts_shortfall = true,
+                          .targets = &targets,
+                          .max_added_mw = max_mw - order.compute_load_mw(extended.members)},
+                         extended);
+  };
+  Shed kept_shed = shed;
+  ShedPlan fresh = extend_shed(shed);
+  if (kept.ranks.empty()) {
+    return fresh;
+  }
+  // Nearly every entry has these feeders, so they are reviewed in each table.
+  kept_shed.add_feeders(outages, order, kept.ranks);
+  kept.ranks = merge_unique<Rank>({kept.ranks, extend_shed(kept_shed).ranks});
+  kept.binding_branches = fresh.binding_branches;
+  trim_shed(outages, order, intact,
+            {.targets = targets, .min_saving_mw = min_saving_share * fresh.relief_mw}, kept,
+            kept_shed);
+  kept.binding_branches = fresh.binding_branches;
+  return order.compute_load_mw(kept.ranks) <= max_mw &&
+                 compute_cost(order, kept.ranks) <=
+                     max_kept_cost_ratio * compute_cost(order, fresh.ranks)
+             ? kept
+             : fresh;
 }
 
 SingleEntry compute_single_entry(const OutageModel& outages, const ShedOrder& order,
                                  ContingencyId contingency, const ShedPlan& base_plan,
                                  const SingleGoal& goal) {
-  SingleEntry entry{.shed = Shed(outages, order)};
   const Outage real_outage(outages, {contingency}, false);
   if (real_outage.splits_grid()) {
-    return entry;
+    return {.shed = Shed(outages, order)};
   }
-  entry.shed.add_feeders(outages, order, goal.credited_ranks);
-  const double credited_mw = order.compute_load_mw(entry.shed.members);
-  const std::vector<Rank> base_ranks = select_base_feeders(outages, order, real_outage, base_plan);
-  const double base_mw = order.compute_load_mw(base_ranks);
-  const bool has_base_shed =
-      base_mw > 0 && base_mw <= std::min(goal.max_relief_mw, goal.max_shed_mw - credited_mw);
-  if (has_base_shed) {
-    entry.shed.add_feeders(outages, order, base_ranks);
-    entry.relief_mw = base_mw;
+  SingleEntry entry = make_initial_entry(outages, order, real_outage, base_plan, goal);
+  const std::vector<std::uint32_t> base_branches = std::exchange(entry.plan.binding_branches, {});
+  const auto finish_entry = [&](SingleEntry& finished) {
+    append(finished.plan.binding_branches, base_branches);
+    sort_unique(finished.plan.binding_branches);
+    assess_single(outages, order, real_outage, finished);
+  };
+  std::optional<SingleEntry> kept =
+      goal.kept ? update_kept_entry(outages, order, contingency, goal, entry) : std::nullopt;
+  if (kept) {
+    // The AC check corrects an entry with other feeders than a repair takes.
+    if (!goal.requirements.empty()) {
+      prefer_checked_entry(outages, order, contingency, goal, *kept);
+    }
+    finish_entry(*kept);
+    if (kept->is_unreviewed) {
+      return std::move(*kept);
+    }
   }
-  if (goal.follows_balance_list) {
-    add_balance_prefix(outages, order, goal, entry.shed);
-  }
-  entry.initial_mw = order.compute_load_mw(entry.shed.members);
   plan_shed(outages, order, contingency,
             {.deficit_mw = goal.deficit_mw - entry.initial_mw,
              .max_cost = max_cost,
@@ -249,14 +417,19 @@ SingleEntry compute_single_entry(const OutageModel& outages, const ShedOrder& or
              .max_relief_mw = goal.max_relief_mw - entry.relief_mw,
              .requirements = goal.requirements},
             std::min(goal.max_relief_mw, goal.max_optional_relief_mw) - entry.relief_mw, entry);
-  if (has_base_shed) {
-    append(entry.plan.binding_branches, base_plan.binding_branches);
-  }
-  sort_unique(entry.plan.binding_branches);
   entry.relief_mw += entry.plan.relief_mw;
   prefer_checked_entry(outages, order, contingency, goal, entry);
-  assess_single(outages, order, real_outage, entry);
-  return entry;
+  finish_entry(entry);
+  if (!kept || !is_kept_entry_preferred(order, *kept, entry)) {
+    return entry;
+  }
+  if (entry.is_secure) {
+    kept->plan.optimum_mw =
+        std::min(entry.plan.optimum_mw, order.compute_load_mw(kept->plan.ranks));
+    kept->plan.binding_branches = std::move(entry.plan.binding_branches);
+    kept->plan.gap_scale = entry.plan.gap_scale;
+  }
+  return std::move(*kept);
 }
 
 void add_effective_relief(const OutageModel& outages, const ShedOrder& order,

@@ -21,6 +21,19 @@ struct SingleEntry {
   bool lacks_reserves = false;
   /// The relief that the entry would have without the ReliefBound, if that leaves it insecure.
   double blocked_relief_mw = 0;
+  /// Whether it follows from SingleGoal::kept with no new plan to compare.
+  bool is_unreviewed = false;
+};
+
+/// A KeptSingle in the ranks of the present table.
+struct KeptEntry {
+  ShedPlan plan;
+  bool is_secure = false;
+  double waste_mw = 0;
+  double blocked_relief_mw = 0;
+  /// The load of its feeders that have become unmeasured or silent, and are not in plan.
+  double dropped_mw = 0;
+  bool needs_review = false;
 };
 
 struct SingleGoal {
@@ -38,11 +51,16 @@ struct SingleGoal {
   std::span<const ShedRequirement> requirements;
   /// See AcCorrections::checked_entries.
   std::optional<std::vector<Rank>> checked_ranks;
+  /// The entry of the previous table. It stays, with as few changes as the drift needs, unless a
+  /// new plan is clearly better.
+  std::optional<KeptEntry> kept;
 };
 
 /// The shed that every entry starts with: empty, unless drift alone can take a branch above its
 /// target. One shed for all keeps the unions small, and distant pairs independent.
-ShedPlan plan_base_shed(const OutageModel& outages, const ShedOrder& order, double max_mw);
+/// It starts from the ranks of kept.
+ShedPlan plan_base_shed(const OutageModel& outages, const ShedOrder& order, double max_mw,
+                        ShedPlan kept);
 
 /// Computes the entry that covers the deficit and every overload. If the goal's bounds allow none,
 /// the entry sheds what cheaply lessens the overloads.

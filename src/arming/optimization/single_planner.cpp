@@ -39,15 +39,20 @@ std::optional<std::vector<Rank>> find_ranks(const ShedOrder& order,
 SinglePlanner::SinglePlanner(const GridModel& model, DraftTable& table, BalanceConstraint& balance,
                              const ShedLimits& limits,
                              std::vector<std::vector<Rank>> credited_ranks,
-                             const AcCorrections* corrections, UnitTrips* unit_trips)
+                             const AcCorrections* corrections, UnitTrips* unit_trips,
+                             const KeptSingles& kept)
     : model_(model),
       table_(table),
       balance_(balance),
       limits_(limits),
       corrections_(corrections),
       unit_trips_(unit_trips),
-      base_plan_(plan_base_shed(table.get_outages(), table.get_order(),
-                                optional_relief_share * limits.surplus_mw)),
+      kept_(kept),
+      base_plan_(plan_base_shed(
+          table.get_outages(), table.get_order(), optional_relief_share * limits.surplus_mw,
+          {.ranks = kept.plan == nullptr
+                        ? std::vector<Rank>{}
+                        : table.get_order().find_commanded_ranks(kept.plan->base_feeders)})),
       goals_(credited_ranks.size()),
       max_unreserved_mw_(balance.compute_max_unreserved_mw()) {
   for (ContingencyId id = 0; id < goals_.size(); ++id) {
@@ -79,7 +84,10 @@ void SinglePlanner::apply_ac_corrections(ContingencyId id, const UnitSet& units)
 }
 
 void SinglePlanner::plan_singles(std::size_t thread_count) {
-  run_parallel_for(goals_.size(), thread_count, [&](ContingencyId id) { plan_single(id); });
+  run_parallel_for(goals_.size(), thread_count, [&](ContingencyId id) {
+    start_kept_single(id);
+    plan_single(id);
+  });
 }
 
 void SinglePlanner::plan_single(ContingencyId id) {
@@ -125,6 +133,13 @@ SingleEntry SinglePlanner::compute_bounded_entry(ContingencyId id) const {
     return compute_single_entry(table_.get_outages(), table_.get_order(), id,
                                 has_units ? no_plan : base_plan_, goal);
   };
+  if (const auto& kept = goals_[id].kept; kept && !kept->needs_review && kept->blocked_relief_mw > 0) {
+    SingleGoal goal = goals_[id];
+    goal.max_relief_mw = std::min(goal.max_relief_mw, compute_relief_bound_mw(id));
+    if (SingleEntry bounded = compute_entry(goal); bounded.is_unreviewed) {
+      return bounded;
+    }
+  }
   SingleEntry unbounded = compute_entry(goals_[id]);
   if (unbounded.relief_mw <= limits_.relief_bound.get_min_mw()) {
     return unbounded;
@@ -166,14 +181,18 @@ bool SinglePlanner::reduce_singles() {
   return reduce_excessive_entries(table_, limits_, trim_member).empty();
 }
 
-void SinglePlanner::trim_singles() {
-  if (reduce_singles()) {
-    extend_insecure_singles();
+void SinglePlanner::trim_singles(TablePlan* next_plan, std::size_t thread_count) {
+  const bool is_within_limits = reduce_singles();
+  if (next_plan != nullptr) {
+    store_plan(*next_plan);
+  }
+  if (is_within_limits) {
+    extend_insecure_singles(thread_count);
   }
 }
 
 // Every union fits without the extensions, so nothing else is trimmed for them.
-void SinglePlanner::extend_insecure_singles() {
+void SinglePlanner::extend_insecure_singles(std::size_t thread_count) {
   const ShedOrder& order = table_.get_order();
   std::map<ContingencyId, SingleEntry> originals;
   const auto extend_single = [&](ContingencyId id, double max_added_mw) {
@@ -185,19 +204,22 @@ void SinglePlanner::extend_insecure_singles() {
     return originals.contains(id) ? table_.get_singles()[id].relief_mw - originals.at(id).relief_mw
                                   : 0;
   };
-  double total_added_mw = 0;
+  std::vector<ContingencyId> insecure_ids;
   for (ContingencyId id = 0; id < goals_.size(); ++id) {
     const SingleEntry& single = table_.get_singles()[id];
     if (!single.is_secure &&
         table_.get_common().contingencies[id].state != ContingencyState::out_of_service) {
       originals.emplace(id, single);
-      extend_single(id,
-                    std::min(goals_[id].max_shed_mw - order.compute_load_mw(single.shed.members),
-                             compute_relief_bound_mw(id) - single.relief_mw));
-      total_added_mw += get_added_mw(id);
+      insecure_ids.push_back(id);
     }
   }
-  if (total_added_mw <= 0) {
+  run_parallel_for(insecure_ids.size(), thread_count, [&](std::size_t index) {
+    const ContingencyId id = insecure_ids[index];
+    const SingleEntry& single = originals.at(id);
+    extend_single(id, std::min(goals_[id].max_shed_mw - order.compute_load_mw(single.shed.members),
+                               compute_relief_bound_mw(id) - single.relief_mw));
+  });
+  if (std::ranges::none_of(insecure_ids, [&](ContingencyId id) { return get_added_mw(id) > 0; })) {
     return;
   }
   reduce_excessive_entries(table_, limits_, [&](const ContingencySet& set, double excess_mw) {

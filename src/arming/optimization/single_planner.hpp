@@ -3,9 +3,18 @@
 #include "arming/ac/ac_corrections.hpp"
 #include "arming/optimization/draft_table.hpp"
 #include "arming/optimization/shed_limits.hpp"
-#include "arming/units/unit_candidates.hpp"
+#include "arming/table_plan.hpp"
 
 namespace ras {
+
+/// How the singles of a table follow those of its predecessor.
+struct KeptSingles {
+  /// Null if every entry is planned from nothing.
+  const TablePlan* plan = nullptr;
+  TimePoint snapshot_time{};
+  /// Whether only drift separates the two snapshots.
+  bool is_steady = false;
+};
 
 /// Fills a table with its single entries, and trims them until no union of up to three exceeds the
 /// limits.
@@ -16,15 +25,17 @@ class SinglePlanner {
   /// that are trimmed, and unit_trips, which is that of the table's outages, the selected units.
   SinglePlanner(const GridModel& model, DraftTable& table, BalanceConstraint& balance,
                 const ShedLimits& limits, std::vector<std::vector<Rank>> credited_ranks,
-                const AcCorrections* corrections, UnitTrips* unit_trips);
+                const AcCorrections* corrections, UnitTrips* unit_trips,
+                const KeptSingles& kept = {});
 
   /// Plans each contingency that is in service, as if it were armed, within its own limit.
   void plan_singles(std::size_t thread_count);
   /// Follows plan_singles, and requires unit_trips. Each line trips the candidate that secures it
   /// at the lowest cost, or no unit if that is cheaper. candidates must outlive this.
   void arm_units(const UnitCandidates& candidates, std::size_t thread_count);
-  /// Gives any room that is left to the singles that stay insecure.
-  void trim_singles();
+  /// Gives any room that is left to the singles that stay insecure. Before that it stores the
+  /// entries in next_plan, unless that is null.
+  void trim_singles(TablePlan* next_plan, std::size_t thread_count);
 
   struct UnitPlan {
     SingleEntry entry;
@@ -48,12 +59,16 @@ class SinglePlanner {
   /// number of trims.
   static constexpr double min_trim_share = 0.1;
 
-  /// A single in the table with no units, after its trims.
-  struct Baseline {
-    bool is_secure = false;
-    double relief_mw = 0;
-    double max_relief_mw = 0;
-  };
+  /// Null if the previous table has none.
+  const KeptSingle* find_kept_single(ContingencyId id) const;
+  bool needs_review(ContingencyId id) const;
+  /// The kept feeders apply only with the units that they were planned for.
+  void apply_kept_single(ContingencyId id, const UnitSet& units);
+  /// Selects the kept units, and restores the bound that has left the entry insecure.
+  void start_kept_single(ContingencyId id);
+  /// Whether the line's entry is compared with its candidates in this table.
+  bool needs_comparison(ContingencyId id) const;
+  void store_plan(TablePlan& plan) const;
 
   /// Returns whether every union is then within the limits.
   bool reduce_singles();
@@ -72,7 +87,7 @@ class SinglePlanner {
   SingleEntry compute_bounded_entry(ContingencyId id) const;
   /// Computes the rule's credits.
   void store_single(ContingencyId id, ContingencyRule rule, SingleEntry single);
-  void extend_insecure_singles();
+  void extend_insecure_singles(std::size_t thread_count);
   /// Lowers the loss of the member that is furthest above its supply less max_undershed_mw.
   bool trim_loss(const ContingencySet& contingencies, double excess_mw, double max_undershed_mw,
                  bool includes_single);
@@ -86,12 +101,13 @@ class SinglePlanner {
   const ShedLimits& limits_;
   const AcCorrections* corrections_;
   UnitTrips* unit_trips_;
+  KeptSingles kept_;
   ShedPlan base_plan_;
   /// By contingency.
   std::vector<SingleGoal> goals_;
   double max_unreserved_mw_;
   /// The rest is set only with unit_trips_. By contingency, from arm_units on.
-  std::vector<Baseline> baselines_;
+  std::vector<UnitBaseline> baselines_;
   std::vector<std::span<const UnitSet>> candidates_;
   /// By rank: the cost of 1 MW.
   std::vector<double> rank_costs_;

@@ -14,7 +14,7 @@ namespace {
 constexpr double single_headroom_share = 0.5;
 /// Each sheds more to make up for the substation with the most load, and can find another one.
 constexpr int max_silent_attempt_count = 4;
-/// The units that the AC check has solved may cost this much more than other ones.
+/// The kept units, or else those that the AC check has solved, may cost this much more than other ones.
 constexpr double max_checked_cost_ratio = 1.05;
 
 }  // namespace
@@ -44,6 +44,7 @@ void SinglePlanner::select_units(ContingencyId id, const UnitIndices& units) {
   goals_[id].max_shed_mw =
       limits_.compute_max_shed_mw({id}, unit_trips_->compute_max_substation_mw(units));
   apply_ac_corrections(id, unit_trips_->list_ids(units));
+  apply_kept_single(id, unit_trips_->list_ids(units));
 }
 
 double SinglePlanner::compute_silent_excess_mw(ContingencyId id, const SingleEntry& entry) const {
@@ -107,17 +108,23 @@ SinglePlanner::UnitPlan SinglePlanner::plan_with_units(ContingencyId id, const U
 
 // The trims of the table with no units come first. They decide which singles must stay secure.
 void SinglePlanner::arm_units(const UnitCandidates& candidates, std::size_t thread_count) {
-  reduce_singles();
+  if (kept_.plan == nullptr) {
+    reduce_singles();
+  }
   candidates_.resize(goals_.size());
   for (ContingencyId id = 0; id < goals_.size(); ++id) {
     const SingleEntry& single = table_.get_singles()[id];
-    baselines_.push_back({single.is_secure, single.relief_mw, goals_[id].max_relief_mw});
+    const KeptSingle* const kept = find_kept_single(id);
+    baselines_.push_back(
+        kept != nullptr && kept->baseline && (kept_.is_steady || !kept->units.empty())
+            ? *kept->baseline
+            : UnitBaseline{single.is_secure, single.relief_mw, goals_[id].max_relief_mw});
     if (id < candidates.size() && can_trip_units(id)) {
       candidates_[id] = candidates[id];
     }
   }
   run_parallel_for(goals_.size(), thread_count, [&](ContingencyId id) {
-    if (!candidates_[id].empty() || !baselines_[id].is_secure) {
+    if (needs_comparison(id)) {
       goals_[id].max_relief_mw = HUGE_VAL;
       compare_candidates(id);
       plan_single(id);
@@ -133,8 +140,11 @@ void SinglePlanner::compare_candidates(ContingencyId id) {
     if (corrections_ != nullptr && corrections_->has_failed(id, units)) {
       return HUGE_VAL;
     }
-    const bool is_checked = corrections_ != nullptr && corrections_->is_checked(id, units);
-    return plan_with_units(id, indices).cost / (is_checked ? max_checked_cost_ratio : 1);
+    const KeptSingle* const kept = find_kept_single(id);
+    const bool is_preferred = kept != nullptr
+                                  ? kept->units == units
+                                  : corrections_ != nullptr && corrections_->is_checked(id, units);
+    return plan_with_units(id, indices).cost / (is_preferred ? max_checked_cost_ratio : 1);
   };
   UnitIndices best;
   double best_cost = compute_cost({}, {});

@@ -89,7 +89,8 @@ class TableCalculation {
     ComputedTable computed;
     TableDetails& details = computed.details;
     describe_state(details);
-    SinglePlanner planner = plan_singles(draft, follow_kept_plan(details));
+    const KeptSingles kept = follow_kept_plan(details);
+    SinglePlanner planner = plan_singles(draft, kept);
     if (unit_trips_) {
       planner.arm_units(candidates_, options_.thread_count);
     }
@@ -97,7 +98,7 @@ class TableCalculation {
       *options_.next_plan = start_plan(details, settings_);
     }
     planner.trim_singles(options_.next_plan, options_.thread_count);
-    VerificationSummary summary = secure_table(model_, draft, limits_, options_,
+    VerificationSummary summary = secure_table(model_, draft, limits_, options_, kept,
                                                balance_.list_insecure_cases(order.available_mw));
 
     export_table(draft, computed);

@@ -40,6 +40,85 @@ bool CaseVerifier::verify_case(const ContingencySet& contingencies, double max_s
   return is_secure;
 }
 
+std::optional<Amendment> CaseVerifier::add_kept_members(const KeptAmendment& kept,
+                                                        double max_shed_mw) {
+  const ShedOrder& order = table_.get_order();
+  RankSet& members = entry_.shed.members;
+  Amendment amendment{kept.contingencies};
+  for (const auto& [key, level] : kept.levels) {
+    const DraftConstraint* const list = table_.get_relief_lists().find_list(key);
+    if (list != nullptr && level > table_.get_level(*list, entry_)) {
+      amendment.weights.push_back(
+          {list, static_cast<std::uint32_t>(level - table_.get_level(*list, entry_)), level});
+      std::for_each_n(list->ranks.begin(), list->get_depth(level),
+                      [&](Rank rank) { members.insert(rank); });
+    }
+  }
+  if (!kept.feeders.empty()) {
+    amendment.plan = {.ranks = order.find_commanded_ranks(kept.feeders),
+                      .binding_branches = kept.branches};
+    std::erase_if(amendment.plan.ranks, [&](Rank rank) { return order.feeders[rank].is_silent; });
+    std::ranges::for_each(amendment.plan.ranks, [&](Rank rank) { members.insert(rank); });
+  }
+  amendment.load_mw = order.compute_load_mw(members);
+  const bool is_empty = amendment.weights.empty() && amendment.plan.ranks.empty();
+  return is_empty || amendment.load_mw > max_shed_mw ? std::nullopt
+                                                     : std::optional(std::move(amendment));
+}
+
+bool CaseVerifier::is_entry_secure(const ContingencySet& contingencies) {
+  const OutageModel& outages = table_.get_outages();
+  const Outage outage(outages, contingencies, false);
+  const UnitTrips* const trips = outages.get_unit_trips();
+  if (outage.splits_grid() || (trips != nullptr && trips->exceeds_cap(outage.get_units()))) {
+    return false;
+  }
+  table_.compute_effect(contingencies, entry_);
+  return !search_.find_overload(outage, entry_.shed) &&
+         (outages.has_unit_gains() ||
+          !search_.find_overload(Outage(outages, contingencies), entry_.shed));
+}
+
+bool CaseVerifier::try_kept_amendment(const KeptAmendment& kept, double max_shed_mw,
+                                      VerificationResults& results) {
+  table_.compute_members(kept.contingencies, entry_);
+  std::optional<Amendment> amendment = add_kept_members(kept, max_shed_mw);
+  if (!amendment || !is_entry_secure(kept.contingencies)) {
+    return false;
+  }
+  results.amendments.push_back(std::move(*amendment));
+  return true;
+}
+
+void CaseVerifier::keep_insecure_pair(const ContingencySet& pair, const KeptAmendment* kept,
+                                      double max_shed_mw, VerificationResults& results) {
+  results.insecure_cases.push_back(pair);
+  table_.compute_members(pair, entry_);
+  if (auto amendment = kept != nullptr ? add_kept_members(*kept, max_shed_mw) : std::nullopt) {
+    results.amendments.push_back(std::move(*amendment));
+  }
+}
+
+void CaseVerifier::restore_triple(const KeptAmendment& kept, double max_shed_mw,
+                                  VerificationResults& results) {
+  const ContingencySet& triple = kept.contingencies;
+  max_shed_mw_ = max_shed_mw;
+  table_.compute_members(triple, entry_);
+  if (std::optional<Amendment> amendment = add_kept_members(kept, max_shed_mw)) {
+    results.amendments.push_back(std::move(*amendment));
+  } else {
+    table_.compute_members(triple, entry_);
+  }
+  const double sufficient_mw = table_.compute_min_load_mw(triple) - remedies_.max_miscounted_mw;
+  if (sufficient_mw > 0 && table_.get_order().compute_load_mw(entry_.shed.members) < sufficient_mw) {
+    const Outage outage(table_.get_outages(), triple, false);
+    table_.compute_effect(triple, entry_);
+    if (outage.splits_grid() || !complete_balance(outage, triple, results)) {
+      results.insecure_cases.push_back(triple);
+    }
+  }
+}
+
 bool CaseVerifier::complete_balance(const Outage& outage, const ContingencySet& triple,
                                     VerificationResults& results) {
   const double min_load_mw = table_.compute_min_load_mw(triple);

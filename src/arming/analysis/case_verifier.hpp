@@ -38,8 +38,22 @@ class CaseVerifier {
   /// Returns whether the set is secure. No amendment takes the entry above max_shed_mw.
   bool verify_case(const ContingencySet& contingencies, double max_shed_mw,
                    VerificationResults& results);
+  /// Gives a pair its kept amendment and returns true, if that secures it within max_shed_mw.
+  bool try_kept_amendment(const KeptAmendment& kept, double max_shed_mw,
+                          VerificationResults& results);
+  /// Leaves a pair insecure, with the partial relief of kept, which may be null.
+  void keep_insecure_pair(const ContingencySet& pair, const KeptAmendment* kept, double max_shed_mw,
+                          VerificationResults& results);
+  /// Gives a triple its kept amendment, within max_shed_mw, and completes its balance. Its flows
+  /// are not verified.
+  void restore_triple(const KeptAmendment& kept, double max_shed_mw, VerificationResults& results);
 
  private:
+  /// Adds the feeders of kept to the members of entry_, but not to its effect. Returns nullopt,
+  /// with some of them added, if that adds none or exceeds max_shed_mw.
+  std::optional<Amendment> add_kept_members(const KeptAmendment& kept, double max_shed_mw);
+  /// With the members of entry_, with and without gains.
+  bool is_entry_secure(const ContingencySet& contingencies);
   bool secure_branches(const Outage& real_outage, const ContingencySet& contingencies,
                        VerificationResults& results);
   /// Adds the next feeders of the balance list until entry_ has DraftTable::compute_min_load_mw.

@@ -14,6 +14,11 @@ namespace {
 /// Adjacent pairs share a member, and a few members take most of the time.
 constexpr std::size_t pairs_per_task = 2;
 constexpr std::size_t pairs_per_batch = 4096;
+/// A unit of work bounds this many shares of steps 1 and 2, or this many thirds of one flow.
+constexpr std::uint64_t shares_per_work_unit = 100;
+constexpr std::uint64_t thirds_per_work_unit = 1000;
+/// The transfers of a pair's thirds take as long as this many of its flows.
+constexpr std::uint64_t transfer_flow_count = 20;
 
 /// One of the pairs of a flow.
 struct PairFlow {
@@ -235,13 +240,27 @@ class ThirdSearch {
 };
 
 /// The budgets are checked between batches, so the result does not depend on the threads.
-void search_triples(const SearchScope& scope, const TripleSearchOptions& options,
-                    PairResult& total) {
+TripleSearchResult search_triples(const SearchScope& scope, const TripleSearchOptions& options) {
+  PairResult total;
+  std::uint64_t bounds_work_count = std::uint64_t{scope.table.get_outages().get_monitored_count()} *
+                                    scope.envelope.get_part_count() / shares_per_work_unit;
+  const auto is_abandoned = [&] {
+    return bounds_work_count + total.evaluation_count > options.max_work_count ||
+           options.overdue_token.stop_requested();
+  };
+  if (is_abandoned()) {
+    return {.work_count = bounds_work_count};
+  }
   const TransferBounds transfers(scope);
   append(total.insecure_cases, transfers.get_splitting_triples());
   const std::vector<SuspectFlow> flows = list_suspect_flows(scope, transfers);
   const std::vector<SuspectPair> pairs = group_by_pair(flows, scope.get_contingency_count());
-  for (std::size_t offset = 0; offset < pairs.size(); offset += pairs_per_batch) {
+  std::uint64_t flow_count = 0;
+  for (const SuspectPair& pair : pairs) {
+    flow_count += transfer_flow_count + pair.flows.size();
+  }
+  bounds_work_count += flow_count * scope.participants.size() / thirds_per_work_unit;
+  for (std::size_t offset = 0; offset < pairs.size() && !is_abandoned(); offset += pairs_per_batch) {
     const bool can_evaluate = total.evaluation_count < options.max_evaluation_count &&
                               total.insecure_cases.size() < options.max_triple_count;
     std::vector<PairResult> results(pairs_per_batch / pairs_per_task);
@@ -249,11 +268,8 @@ void search_triples(const SearchScope& scope, const TripleSearchOptions& options
         std::min(pairs_per_batch, pairs.size() - offset), pairs_per_task, scope.thread_count,
         [&, search = ThirdSearch(scope, transfers)](std::size_t begin, std::size_t size) mutable {
           for (const SuspectPair& pair : std::span(pairs).subspan(offset + begin, size)) {
-            PairResult& result = results[begin / pairs_per_task];
-            if (options.overdue_token.stop_requested()) {
-              result.insecure_cases.push_back(pair.pair);
-            } else {
-              search.search_pair(pair, can_evaluate, result);
+            if (!options.overdue_token.stop_requested()) {
+              search.search_pair(pair, can_evaluate, results[begin / pairs_per_task]);
             }
           }
         });
@@ -262,22 +278,25 @@ void search_triples(const SearchScope& scope, const TripleSearchOptions& options
       total.evaluation_count += result.evaluation_count;
     }
   }
+  TripleSearchResult result{.work_count = bounds_work_count + total.evaluation_count};
+  if (!is_abandoned()) {
+    sort_unique(total.insecure_cases);
+    result.insecure_cases = std::move(total.insecure_cases);
+  }
+  return result;
 }
 
 }  // namespace
 
-std::vector<ContingencySet> find_insecure_triples(const DraftTable& table,
+TripleSearchResult find_insecure_triples(const DraftTable& table,
                                                   const std::vector<ContingencyId>& participants,
                                                   const PairSet& insecure_pairs,
                                                   const TripleSearchOptions& options) {
   const ShedEnvelope envelope(table, participants);
   const PrefixIndex prefix_index(table.get_order(), envelope.list_buses());
-  PairResult total;
-  search_triples({table, participants, insecure_pairs, envelope, prefix_index,
-                  options.applies_gains, options.thread_count},
-                 options, total);
-  sort_unique(total.insecure_cases);
-  return std::move(total.insecure_cases);
+  return search_triples({table, participants, insecure_pairs, envelope, prefix_index,
+                         options.applies_gains, options.thread_count},
+                        options);
 }
 
 }  // namespace ras

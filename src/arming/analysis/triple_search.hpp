@@ -22,13 +22,23 @@ struct TripleSearchOptions {
   std::size_t max_evaluation_count = SIZE_MAX;
   std::size_t max_triple_count = SIZE_MAX;
   std::size_t thread_count = 1;
-  /// Once its stop is requested, every remaining pair of step 3 is listed.
+  /// The search is abandoned once its stop is requested, or once the work exceeds max_work_count.
+  /// A unit of work is one evaluation of step 4, about a microsecond. The other steps count as many
+  /// units as they take of that time.
   std::stop_token overdue_token;
+  std::uint64_t max_work_count = UINT64_MAX;
+};
+
+struct TripleSearchResult {
+  /// Absent if the search was abandoned.
+  std::optional<std::vector<ContingencySet>> insecure_cases;
+  /// Of an abandoned search, a lower bound.
+  std::uint64_t work_count = 0;
 };
 
 /// The triples of participants that split the grid or overload a branch, except for those that
 /// contain an insecure pair, in ascending order. The table must have no triple term yet.
-std::vector<ContingencySet> find_insecure_triples(const DraftTable& table,
+TripleSearchResult find_insecure_triples(const DraftTable& table,
                                                   const std::vector<ContingencyId>& participants,
                                                   const PairSet& insecure_pairs,
                                                   const TripleSearchOptions& options);

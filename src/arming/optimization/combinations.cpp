@@ -34,17 +34,39 @@ constexpr std::size_t max_unit_amendment_size = 400;
 constexpr std::size_t max_evaluation_count = 20000;
 constexpr std::size_t max_triple_count = 3000;
 
+/// See TripleSearchOptions::max_work_count.
+constexpr std::uint64_t amendment_work_count = 20;
+
+/// amendments are in ascending order. Null if the set has none.
+const KeptAmendment* find_amendment(std::span<const KeptAmendment> amendments,
+                                    const ContingencySet& set) {
+  const auto found = std::ranges::lower_bound(amendments, set, {}, &KeptAmendment::contingencies);
+  return found != amendments.end() && found->contingencies == set ? &*found : nullptr;
+}
+
+KeptAmendment keep_amendment(const ShedOrder& order, const Amendment& amendment) {
+  KeptAmendment kept{.contingencies = amendment.contingencies,
+                     .feeders = order.list_feeder_ids(amendment.plan.ranks),
+                     .branches = amendment.plan.binding_branches};
+  kept.levels.reserve(amendment.weights.size());
+  for (const ListWeight& weight : amendment.weights) {
+    kept.levels.push_back({weight.list->key, static_cast<std::uint32_t>(weight.level)});
+  }
+  return kept;
+}
+
 class CombinationSearch {
  public:
   CombinationSearch(const GridModel& model, DraftTable& table, const ShedLimits& limits,
                     const std::vector<ContingencyId>& participants, const ComputeOptions& options,
-                    VerificationSummary& summary)
+                    const KeptSingles& kept, VerificationSummary& summary)
       : model_(model),
         table_(table),
         limits_(limits),
         participants_(participants),
         thread_count_(options.thread_count),
-        overdue_token_(options.overdue_token),
+        options_(options),
+        kept_(kept),
         summary_(summary),
         insecure_pairs_(table.get_singles().size()) {
     for (ContingencyId id = 0; id < table.get_singles().size(); ++id) {
@@ -60,16 +82,95 @@ class CombinationSearch {
 
   void run() {
     const std::vector<ContingencySet> pairs = list_dependent_pairs();
-    verify_cases(pairs);
+    secure_pairs(pairs);
     reduce_excessive_entries(table_, limits_, [&](const ContingencySet& set, double) {
       return remove_largest_amendment(set);
     });
-
-    const std::vector<ContingencySet> insecure = find_triples(false);
-    std::vector<ContingencySet> selected = insecure;
-    if (!table_.get_outages().has_unit_gains()) {
-      selected = merge_unique<ContingencySet>({insecure, find_triples(true)});
+    if (options_.next_plan != nullptr) {
+      store_pairs(*options_.next_plan);
     }
+    amendments_.clear();
+    const bool has_triples = search_triples(pairs);
+    if (!has_triples) {
+      restore_triples(pairs);
+    }
+    summary_.max_verified_size = has_triples ? 3 : 2;
+    const std::uint64_t count = participants_.size();
+    summary_.case_count +=
+        count * (count - 1) / 2 + (has_triples ? count * (count - 1) * (count - 2) / 6 : 0);
+  }
+
+ private:
+  using ProcessCase = std::function<void(CaseVerifier&, const ContingencySet&, VerificationResults&)>;
+
+  /// A kept amendment or alarm stands until its review, so it takes no linear program.
+  void secure_pairs(std::span<const ContingencySet> pairs) {
+    const TablePlan* const plan = kept_.plan;
+    process_cases(pairs, false, [&](CaseVerifier& verifier, const ContingencySet& pair,
+                                    VerificationResults& results) {
+      const double max_shed_mw = compute_max_shed_mw(pair);
+      const auto& singles = table_.get_singles();
+      if (plan != nullptr && singles[pair[0]].is_kept && singles[pair[1]].is_kept &&
+          table_.can_have_terms(pair) &&
+          !is_review_due(kept_.snapshot_time, singles.size(), pair[0] + pair[1])) {
+        const KeptAmendment* const kept = find_amendment(plan->pair_amendments, pair);
+        if (!std::ranges::binary_search(plan->insecure_pairs, pair)) {
+          if (kept != nullptr && kept_.is_steady && verifier.try_kept_amendment(*kept, max_shed_mw, results)) {
+            return;
+          }
+        } else if (kept_.is_steady) {
+          return verifier.keep_insecure_pair(pair, kept, max_shed_mw, results);
+        }
+      }
+      verifier.verify_case(pair, max_shed_mw, results);
+    });
+  }
+
+  void store_pairs(TablePlan& plan) const {
+    for (const Amendment& amendment : amendments_) {
+      if (table_.get_amended_load_mw(amendment.contingencies) > 0) {
+        plan.pair_amendments.push_back(keep_amendment(table_.get_order(), amendment));
+      }
+    }
+    // An overdue table has not tried to secure all of them.
+    if (!options_.overdue_token.stop_requested()) {
+      std::ranges::copy_if(summary_.insecure_cases, std::back_inserter(plan.insecure_pairs),
+                           [](const ContingencySet& set) { return set.size() == 2; });
+      sort_unique(plan.insecure_pairs);
+    }
+  }
+
+  /// Returns false, and leaves the table as it is, if the search takes too much work or time.
+  bool search_triples(const std::vector<ContingencySet>& pairs) {
+    const TriplePlan* const kept = options_.kept_triples;
+    if (kept != nullptr && kept->work_count > options_.max_triple_work_count) {
+      return false;
+    }
+    auto plan = std::make_shared<TriplePlan>();
+    const auto insecure = find_triples(false, *plan);
+    auto selected = insecure;
+    if (insecure && !table_.get_outages().has_unit_gains()) {
+      selected = find_triples(true, *plan);
+      if (selected) {
+        selected = merge_unique<ContingencySet>({*insecure, *selected});
+      }
+    }
+    if (insecure && selected) {
+      amend_triples(pairs, *insecure, std::move(*selected), *plan);
+    } else if (kept != nullptr) {
+      plan->amendments = kept->amendments;
+      plan->insecure_cases = kept->insecure_cases;
+    }
+    if (options_.next_plan != nullptr) {
+      options_.next_plan->triples = std::move(plan);
+    }
+    return selected.has_value();
+  }
+
+  void amend_triples(const std::vector<ContingencySet>& pairs,
+                     const std::vector<ContingencySet>& insecure,
+                     std::vector<ContingencySet> selected, TriplePlan& plan) {
+    const auto earlier_count = std::ssize(summary_.insecure_cases);
     std::erase_if(selected, [](const ContingencySet& set) { return set.size() < 3; });
     if (selected.size() > get_budget(max_selected_triple_count)) {
       selected = select_coupled_triples(selected, pairs);
@@ -85,10 +186,63 @@ class CombinationSearch {
     verify_cases(unit_triples);
     append(selected, unit_triples);
     sort_unique(selected);
+    plan.work_count += amendment_work_count * selected.size();
+    if (options_.next_plan != nullptr) {
+      store_triples(std::span(summary_.insecure_cases).subspan(earlier_count), plan);
+    }
     std::ranges::set_difference(insecure, selected, std::back_inserter(summary_.insecure_cases));
   }
 
- private:
+  /// Each table completes the balance itself, so only the amendments for branches are kept.
+  void store_triples(std::span<const ContingencySet> insecure, TriplePlan& plan) const {
+    for (const Amendment& amendment : amendments_) {
+      if (!amendment.weights.empty() || !amendment.plan.binding_branches.empty()) {
+        plan.amendments.push_back(keep_amendment(table_.get_order(), amendment));
+      }
+    }
+    // With gains, a triple can have been amended twice. The later amendment secures it.
+    std::ranges::reverse(plan.amendments);
+    std::ranges::stable_sort(plan.amendments, {}, &KeptAmendment::contingencies);
+    plan.amendments.erase(
+        std::ranges::unique(plan.amendments, {}, &KeptAmendment::contingencies).begin(),
+        plan.amendments.end());
+    plan.insecure_cases = {insecure.begin(), insecure.end()};
+    sort_unique(plan.insecure_cases);
+  }
+
+  /// The triples stay unverified, but their frequency must be secure as that of any set.
+  void restore_triples(const std::vector<ContingencySet>& pairs) {
+    static const TriplePlan no_plan;
+    const TriplePlan& kept = options_.kept_triples != nullptr ? *options_.kept_triples : no_plan;
+    std::vector<bool> is_participant(table_.get_singles().size());
+    std::ranges::for_each(participants_, [&](ContingencyId id) { is_participant[id] = true; });
+    const auto is_in_scope = [&](const ContingencySet& triple) {
+      return std::ranges::all_of(triple, [&](ContingencyId id) { return is_participant[id]; }) &&
+             std::ranges::none_of(list_pairs(triple), [&](const ContingencySet& pair) {
+               return insecure_pairs_.contains(pair[0], pair[1]);
+             });
+    };
+    std::ranges::copy_if(kept.insecure_cases, std::back_inserter(summary_.insecure_cases),
+                         is_in_scope);
+    std::vector<ContingencySet> restored;
+    for (const KeptAmendment& amendment : kept.amendments) {
+      if (is_in_scope(amendment.contingencies) && table_.can_have_terms(amendment.contingencies)) {
+        restored.push_back(amendment.contingencies);
+      }
+    }
+    std::vector<ContingencySet> miscounted;
+    std::ranges::set_difference(list_miscounted_triples(pairs), restored,
+                                std::back_inserter(miscounted));
+    verify_cases(miscounted, true);
+    // The search that found them has applied the budgets.
+    amendment_budget_ = SIZE_MAX - max_amendment_overrun;
+    process_cases(restored, true, [&](CaseVerifier& verifier, const ContingencySet& triple,
+                                      VerificationResults& results) {
+      verifier.restore_triple(*find_amendment(kept.amendments, triple), compute_max_shed_mw(triple),
+                              results);
+    });
+  }
+
   std::size_t get_budget(std::size_t count_per_participant) const {
     // A small grid is cheap in any case, and its cases are all coupled.
     constexpr std::size_t min_participant_count = 100;
@@ -152,24 +306,35 @@ class CombinationSearch {
     return merge_unique(triples);
   }
 
-  std::vector<ContingencySet> find_triples(bool applies_gains) const {
-    return find_insecure_triples(table_, participants_, insecure_pairs_,
+  std::optional<std::vector<ContingencySet>> find_triples(bool applies_gains, TriplePlan& plan) const {
+    TripleSearchResult result = find_insecure_triples(table_, participants_, insecure_pairs_,
                                  {.applies_gains = applies_gains,
                                   .max_evaluation_count = get_budget(max_evaluation_count),
                                   .max_triple_count = get_budget(max_triple_count),
                                   .thread_count = thread_count_,
-                                  .overdue_token = overdue_token_});
+                                  .overdue_token = options_.overdue_token,
+                                  .max_work_count = options_.max_triple_work_count});
+    plan.work_count = std::max(plan.work_count, result.work_count);
+    return std::move(result.insecure_cases);
+  }
+
+  void verify_cases(std::span<const ContingencySet> cases, bool is_balance_only = false) {
+    process_cases(cases, is_balance_only, [&](CaseVerifier& verifier, const ContingencySet& set,
+                                              VerificationResults& results) {
+      verifier.verify_case(set, compute_max_shed_mw(set), results);
+    });
   }
 
   /// The budgets are checked between batches, so the result does not depend on the threads.
-  void verify_cases(std::span<const ContingencySet> cases, bool is_balance_only = false) {
+  void process_cases(std::span<const ContingencySet> cases, bool is_balance_only,
+                     const ProcessCase& process_case) {
     while (!cases.empty()) {
       const auto batch = cases.first(std::min(cases.size(), cases_per_task * tasks_per_batch));
       cases = cases.subspan(batch.size());
       const Remedies remedies = {
           .can_amend = amendment_size_ < amendment_budget_,
           .can_optimize = optimization_count_ < get_budget(max_optimization_count),
-          .overdue_token = overdue_token_,
+          .overdue_token = options_.overdue_token,
           .is_balance_only = is_balance_only,
           .max_miscounted_mw = limits_.max_miscounted_mw,
           .relief_bound = limits_.relief_bound};
@@ -178,26 +343,25 @@ class CombinationSearch {
                           [&, verifier = CaseVerifier(table_, remedies)](std::size_t begin,
                                                                          std::size_t size) mutable {
                             for (const ContingencySet& contingencies : batch.subspan(begin, size)) {
-                              verifier.verify_case(contingencies,
-                                                   compute_max_shed_mw(contingencies),
-                                                   tasks[begin / cases_per_task]);
+                              process_case(verifier, contingencies, tasks[begin / cases_per_task]);
                             }
                           });
-      for (const VerificationResults& results : tasks) {
+      for (VerificationResults& results : tasks) {
         apply_results(results);
       }
     }
   }
 
-  void apply_results(const VerificationResults& results) {
+  void apply_results(VerificationResults& results) {
     std::vector<ContingencySet> insecure_cases = results.insecure_cases;
-    for (const Amendment& amendment : results.amendments) {
+    for (Amendment& amendment : results.amendments) {
       if (amendment_size_ > amendment_budget_ + max_amendment_overrun) {
         insecure_cases.push_back(amendment.contingencies);
         continue;
       }
       table_.add_amendment(amendment);
       amendment_size_ += amendment.weights.size() + amendment.plan.ranks.size() / feeders_per_term;
+      amendments_.push_back(std::move(amendment));
     }
     for (const ContingencySet& insecure : insecure_cases) {
       if (insecure.size() == 2) {
@@ -260,7 +424,10 @@ class CombinationSearch {
   const ShedLimits& limits_;
   const std::vector<ContingencyId>& participants_;
   std::size_t thread_count_;
-  std::stop_token overdue_token_;
+  const ComputeOptions& options_;
+  const KeptSingles& kept_;
+  /// Of the pairs, and then of the triples.
+  std::vector<Amendment> amendments_;
   VerificationSummary& summary_;
   PairSet insecure_pairs_;
   /// Of the armed singles, in descending order.
@@ -309,7 +476,7 @@ std::vector<ContingencySet> list_miscounted_deficits(const DraftTable& table,
 
 VerificationSummary secure_table(const GridModel& model, DraftTable& table,
                                  const ShedLimits& limits, const ComputeOptions& options,
-                                 const std::vector<ContingencySet>& unbalanced_cases) {
+                                 const KeptSingles& kept, const std::vector<ContingencySet>& unbalanced_cases) {
   // A set is alarmed already if a member is insecure, or needs a shed and is not armed.
   VerificationSummary summary;
   VerificationResults results;
@@ -330,9 +497,8 @@ VerificationSummary secure_table(const GridModel& model, DraftTable& table,
   summary.insecure_cases = std::move(results.insecure_cases);
   if (options.includes_combinations) {
     summary.max_verified_size = ContingencySet::max_size;
-    if (const std::uint64_t count = participants.size(); count > 1) {
-      summary.case_count += count * (count - 1) / 2 + count * (count - 1) * (count - 2) / 6;
-      CombinationSearch(model, table, limits, participants, options, summary).run();
+    if (participants.size() > 1) {
+      CombinationSearch(model, table, limits, participants, options, kept, summary).run();
       summary.is_overdue = options.overdue_token.stop_requested();
       append(summary.insecure_cases, list_miscounted_deficits(table, participants));
       if (const UnitTrips* const trips = table.get_outages().get_unit_trips()) {

@@ -2,7 +2,7 @@
 
 #include "arming/analysis/case_verifier.hpp"
 #include "arming/compute_table.hpp"
-#include "arming/optimization/shed_limits.hpp"
+#include "arming/optimization/single_planner.hpp"
 
 namespace ras {
 
@@ -22,6 +22,6 @@ struct VerificationSummary {
 /// ascending order, are insecure in any case.
 VerificationSummary secure_table(const GridModel& model, DraftTable& table,
                                  const ShedLimits& limits, const ComputeOptions& options,
-                                 const std::vector<ContingencySet>& unbalanced_cases);
+                                 const KeptSingles& kept, const std::vector<ContingencySet>& unbalanced_cases);
 
 }  // namespace ras

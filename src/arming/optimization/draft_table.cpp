@@ -128,6 +128,10 @@ void DraftTable::compute_levels(const ContingencySet& contingencies, CaseEntry& 
 
 void DraftTable::compute_entry(const ContingencySet& contingencies, CaseEntry& entry) const {
   compute_members(contingencies, entry);
+  compute_effect(contingencies, entry);
+}
+
+void DraftTable::compute_effect(const ContingencySet& contingencies, CaseEntry& entry) const {
   std::array<ScaledVector, ContingencySet::max_size> effects;
   std::ranges::transform(contingencies, effects.begin(), [&](ContingencyId id) {
     return ScaledVector{1, singles_[id].shed.effect.data()};

@@ -67,8 +67,9 @@ class DraftTable {
   /// are left out, and a single entry counts even if its contingency is not armed.
   void compute_entry(const ContingencySet& contingencies, CaseEntry& entry) const;
 
-  /// compute_entry without the shed's effect.
+  /// The two halves of compute_entry. More members may be added in between.
   void compute_members(const ContingencySet& contingencies, CaseEntry& entry) const;
+  void compute_effect(const ContingencySet& contingencies, CaseEntry& entry) const;
 
   /// The load that the balance and the single entries select, with no term of a pair.
   double compute_unamended_load_mw(const ContingencySet& contingencies) const;

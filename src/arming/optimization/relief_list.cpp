@@ -44,17 +44,25 @@ const DraftConstraint& ReliefLists::find_list(const ContingencySet& contingencie
   const ContingencyId dominant = std::ranges::max(contingencies, {}, [&](ContingencyId member) {
     return loading.direction * singles_[member].flows[loading.row];
   });
-  const std::uint32_t row = loading.row;
-  std::unique_lock lock(mutex_);
-  Slot& slot = slots_[{row, loading.direction > 0, dominant}];
-  lock.unlock();
-  std::call_once(slot.build_flag, [&] {
-    slot.list = build_list(dominant, {row, loading.direction});
-  });
-  return slot.list;
+  return *find_list({outages_.get_monitored(loading).branch, loading.direction > 0, dominant});
 }
 
-DraftConstraint ReliefLists::build_list(ContingencyId dominant, const Loading& loading) const {
+const DraftConstraint* ReliefLists::find_list(const ReliefListKey& key) {
+  const std::optional<std::uint32_t> row = outages_.find_row(key.branch);
+  if (!row) {
+    return nullptr;
+  }
+  Shard& shard = shards_[key.dominant];
+  std::unique_lock lock(shard.mutex);
+  Slot& slot = shard.slots[key];
+  lock.unlock();
+  std::call_once(slot.build_flag,
+                 [&] { slot.list = build_list(key, {*row, key.is_forward ? 1.0F : -1.0F}); });
+  return &slot.list;
+}
+
+DraftConstraint ReliefLists::build_list(const ReliefListKey& key, const Loading& loading) const {
+  const ContingencyId dominant = key.dominant;
   const auto sensitivity = Outage(outages_, {dominant}).make_sensitivity(loading);
   std::vector<std::pair<double, const BusGroup*>> scores;
   for (const BusGroup& group : order_.groups) {
@@ -65,7 +73,7 @@ DraftConstraint ReliefLists::build_list(ContingencyId dominant, const Loading& l
   std::ranges::sort(scores, std::greater{});
 
   const MonitoredBranch& monitored = outages_.get_monitored(loading);
-  DraftConstraint list{.branches = {monitored.branch}};
+  DraftConstraint list{.branches = {monitored.branch}, .key = key};
   double relief_fraction = 0;
   for (const auto& [score, group] : scores) {
     if (relief_fraction > max_relief_fraction || list.ranks.size() >= max_list_size) {

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "arming/optimization/single_entries.hpp"
+#include "arming/table_plan.hpp"
 
 namespace ras {
 
@@ -20,6 +21,8 @@ struct DraftConstraint {
   std::vector<std::uint32_t> thresholds;
   std::vector<DraftTerm> terms;
   std::vector<std::uint32_t> branches;
+  /// Of a relief list.
+  ReliefListKey key;
 
   /// How many of the ranks a level selects.
   std::size_t get_depth(std::uint64_t level) const {
@@ -41,10 +44,12 @@ class ReliefLists {
   /// Every argument must outlive this.
   ReliefLists(const OutageModel& outages, const ShedOrder& order,
               const std::vector<SingleEntry>& singles)
-      : outages_(outages), order_(order), singles_(singles) {}
+      : outages_(outages), order_(order), singles_(singles), shards_(singles.size()) {}
 
   /// The list has no terms, and lives as long as this.
   const DraftConstraint& find_list(const ContingencySet& contingencies, const Loading& loading);
+  /// Null if the key's branch is not monitored.
+  const DraftConstraint* find_list(const ReliefListKey& key);
 
  private:
   struct Slot {
@@ -52,14 +57,18 @@ class ReliefLists {
     DraftConstraint list;
   };
 
-  DraftConstraint build_list(ContingencyId dominant, const Loading& loading) const;
+  struct Shard {
+    std::mutex mutex;
+    std::map<ReliefListKey, Slot> slots;
+  };
+
+  DraftConstraint build_list(const ReliefListKey& key, const Loading& loading) const;
 
   const OutageModel& outages_;
   const ShedOrder& order_;
   const std::vector<SingleEntry>& singles_;
-  std::mutex mutex_;
-  /// By row, direction and dominant contingency.
-  std::map<std::tuple<std::uint32_t, bool, ContingencyId>, Slot> slots_;
+  /// By dominant contingency.
+  std::vector<Shard> shards_;
 };
 
 }  // namespace ras

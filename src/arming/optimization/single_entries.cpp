@@ -291,6 +291,7 @@ std::optional<SingleEntry> update_kept_entry(const OutageModel& outages, const S
   entry.plan.optimum_mw = std::max(0.0, std::clamp(goal.deficit_mw, load_mw - std::max(0.0, kept.waste_mw), load_mw) -
                                             entry.initial_mw);
   entry.blocked_relief_mw = is_adjusted ? 0 : kept.blocked_relief_mw;
+  entry.is_kept = true;
   entry.is_unreviewed =
       !kept.needs_review && std::abs(load_mw - kept_mw) + kept.dropped_mw <=
                                 max_unreviewed_change_share * load_mw + order.get_mean_load_mw();

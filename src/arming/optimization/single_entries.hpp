@@ -21,7 +21,8 @@ struct SingleEntry {
   bool lacks_reserves = false;
   /// The relief that the entry would have without the ReliefBound, if that leaves it insecure.
   double blocked_relief_mw = 0;
-  /// Whether it follows from SingleGoal::kept with no new plan to compare.
+  /// Whether it follows from SingleGoal::kept, and whether no new plan was compared with it.
+  bool is_kept = false;
   bool is_unreviewed = false;
 };
 

@@ -79,8 +79,9 @@ ElapsedTime measure_time(const auto& function) {
   const auto wall_start = std::chrono::steady_clock::now();
   const std::clock_t cpu_start = std::clock();
   function();
-  return {1000 * std::chrono::duration<double>(std::chrono::steady_clock::now() - wall_start).count(),
-          1000 * double(std::clock() - cpu_start) / CLOCKS_PER_SEC};
+  return {
+      1000 * std::chrono::duration<double>(std::chrono::steady_clock::now() - wall_start).count(),
+      1000 * double(std::clock() - cpu_start) / CLOCKS_PER_SEC};
 }
 
 /// As the leader does before its proposal. Returns the bytes of the sections and the details.

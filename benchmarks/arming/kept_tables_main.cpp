@@ -19,7 +19,7 @@ struct KeptArguments : DriftArguments {
   std::size_t comparison_interval = 5;
   std::size_t sample_count = 1000;
   /// From the start of one background search for triples to that of the next.
-  std::size_t search_interval = 10;
+  std::size_t search_interval = 30;
   std::uint64_t max_triple_work_count = max_prompt_triple_work_count;
   std::optional<ContingencyId> opened_contingency;
 };
@@ -133,7 +133,11 @@ class KeptTablesRun {
       byte_count_ = encode_table(computed);
     });
     const bool is_steady = period >= get_warmup_count() && !has_change;
-    times_[period == 0 ? "cold" : has_change ? "change" : is_steady ? "steady" : "warmup"].push_back(time);
+    times_[period == 0  ? "cold"
+           : has_change ? "change"
+           : is_steady  ? "steady"
+                        : "warmup"]
+        .push_back(time);
     if (is_steady) {
       changes_.add_tables(previous_, computed);
       triple_count_ += computed.details.max_verified_size == ContingencySet::max_size ? 1 : 0;
@@ -141,7 +145,7 @@ class KeptTablesRun {
     }
     plan_ = std::move(plan);
     triples_ = plan_->triples ? plan_->triples : triples_;
-    run_background(period, snapshot, computed);
+    run_background(period, snapshot);
     if (const std::size_t interval = arguments_.comparison_interval;
         (is_steady || has_change) && interval > 0 && (change_period - period) % interval == 0) {
       compare_with_fresh(snapshot, computed);
@@ -166,10 +170,11 @@ class KeptTablesRun {
         byte_count_ / 1000, peak_mb);
     for (std::size_t index = 0; index < totals_.size() && totals_[0].first.count > 0; ++index) {
       const auto& [kept, fresh] = totals_.at(index);
-      fmt::print("size {} extra_mw_percent {:+.1f} insecure_percent {:.2f} fresh {:.2f} wrong_claims {}\n",
-                 index + 1, 100 * (kept.load_mw / fresh.load_mw - 1),
-                 100 * kept.insecure_count / kept.count, 100 * fresh.insecure_count / fresh.count,
-                 kept.wrong_claim_count);
+      fmt::print(
+          "size {} extra_mw_percent {:+.1f} insecure_percent {:.2f} fresh {:.2f} wrong_claims {}\n",
+          index + 1, 100 * (kept.load_mw / fresh.load_mw - 1),
+          100 * kept.insecure_count / kept.count, 100 * fresh.insecure_count / fresh.count,
+          kept.wrong_claim_count);
     }
   }
 
@@ -192,8 +197,7 @@ class KeptTablesRun {
   }
 
   /// A search takes about one period, so its result serves the tables from the second after it.
-  void run_background(std::size_t period, const GridSnapshot& snapshot,
-                      const ComputedTable& computed) {
+  void run_background(std::size_t period, const GridSnapshot& snapshot) {
     triples_ = searched_triples_ ? std::exchange(searched_triples_, nullptr) : triples_;
     if (period == 0 && !model_.trippable_units.empty()) {
       times_["unit_search"].push_back(measure_time([&] {
@@ -201,24 +205,20 @@ class KeptTablesRun {
                                              {.thread_count = arguments_.thread_count});
       }));
     }
-    if (computed.details.max_verified_size < ContingencySet::max_size &&
-        (period == 0 || (period + 2 - get_warmup_count()) % arguments_.search_interval == 0)) {
-      TablePlan plan;
-      ComputeOptions options = make_options();
-      options.next_plan = &plan;
-      options.max_triple_work_count = UINT64_MAX;
-      times_["triple_search"].push_back(
-          measure_time([&] { compute_table(model_, snapshot, settings_, options); }));
-      searched_triples_ = plan.triples;
+    if (plan_->defers_triples && period % arguments_.search_interval ==
+                                     (get_warmup_count() - 2) % arguments_.search_interval) {
+      times_["triple_search"].push_back(measure_time([&] {
+        searched_triples_ = search_triple_plan(model_, snapshot, settings_, make_options());
+      }));
     }
   }
 
   void compare_with_fresh(const GridSnapshot& snapshot, const ComputedTable& computed) {
     ComputedTable fresh;
     times_["fresh"].push_back(measure_time([&] {
-      fresh = compute_table(
-          model_, snapshot, settings_,
-          {.thread_count = arguments_.thread_count, .unit_candidates = &candidates_});
+      fresh =
+          compute_table(model_, snapshot, settings_,
+                        {.thread_count = arguments_.thread_count, .unit_candidates = &candidates_});
       encode_table(fresh);
     }));
     for (std::size_t index = 0; index < totals_.size(); ++index) {
@@ -254,7 +254,8 @@ int main(int argc, char** argv) {
   arguments.add_options(app);
   app.add_option("--compare-every", arguments.comparison_interval, "Periods; 0 for no fresh table");
   app.add_option("--samples", arguments.sample_count, "Pairs and triples in each comparison");
-  app.add_option("--search-every", arguments.search_interval, "Periods between searches for triples")
+  app.add_option("--search-every", arguments.search_interval,
+                 "Periods between searches for triples")
       ->check(CLI::PositiveNumber);
   app.add_option("--max-triple-work", arguments.max_triple_work_count);
   app.add_option("--open", arguments.opened_contingency, "Opens this element in the last period");

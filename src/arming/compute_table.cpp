@@ -75,7 +75,9 @@ class TableCalculation {
     UnitCandidates candidates = candidates_;
     candidates.resize(model_.contingencies.size());
     run_parallel_for(candidates.size(), options_.thread_count, [&](ContingencyId id) {
-      candidates[id] = search_unit_sets(planner, draft, limits_, id, candidates[id]);
+      if (!options_.overdue_token.stop_requested()) {
+        candidates[id] = search_unit_sets(planner, draft, limits_, id, candidates[id]);
+      }
     });
     return candidates;
   }
@@ -138,8 +140,11 @@ class TableCalculation {
   UnitCandidates list_candidates() const {
     UnitCandidates candidates =
         options_.unit_candidates != nullptr ? *options_.unit_candidates : UnitCandidates{};
-    for (ContingencyId id = 0; options_.kept_plan != nullptr && id < options_.kept_plan->singles.size(); ++id) {
-      if (const UnitSet& units = options_.kept_plan->singles[id].units; !units.empty()) {
+    const TablePlan* const plan = options_.kept_plan;
+    const std::size_t count =
+        plan == nullptr ? 0 : std::min(plan->singles.size(), model_.contingencies.size());
+    for (ContingencyId id = 0; id < count; ++id) {
+      if (const UnitSet& units = plan->singles[id].units; !units.empty()) {
         candidates.resize(model_.contingencies.size());
         if (std::ranges::count(candidates[id], units) == 0) {
           candidates[id].insert(candidates[id].begin(), units);
@@ -387,6 +392,17 @@ class TableCalculation {
 ComputedTable compute_table(const GridModel& model, const GridSnapshot& snapshot,
                             const Settings& settings, const ComputeOptions& options) {
   return TableCalculation(model, snapshot, settings, options, false).compute();
+}
+
+std::shared_ptr<const TriplePlan> search_triple_plan(const GridModel& model,
+                                                     const GridSnapshot& snapshot,
+                                                     const Settings& settings,
+                                                     ComputeOptions options) {
+  TablePlan plan;
+  options.next_plan = &plan;
+  options.max_triple_work_count = UINT64_MAX;
+  compute_table(model, snapshot, settings, options);
+  return plan.triples;
 }
 
 UnitCandidates search_unit_candidates(const GridModel& model, const GridSnapshot& snapshot,

@@ -4,6 +4,7 @@
 // the snapshot, the settings and the options, but never on thread_count. It depends on time only
 // through ComputeOptions::overdue_token.
 
+#include <memory>
 #include <stop_token>
 
 #include "arming/ac/ac_corrections.hpp"
@@ -31,8 +32,8 @@ struct ComputeOptions {
   /// False while a node of the previous release runs. It has no running maximum, and would count a
   /// radial line and the supply behind it twice. A radial line then has no entry, and is alarmed.
   bool uses_level_1_rule = true;
-  /// Once its stop is requested, the combinations that would take a linear program or a search for
-  /// triples are alarmed instead. The table stays sound, and is finished in a fraction of the time.
+  /// Once its stop is requested, the combinations that would take a linear program are alarmed
+  /// instead, and a search for triples or units ends. The table stays sound, and is finished soon.
   std::stop_token overdue_token;
   /// May be null.
   const AcCorrections* ac_corrections = nullptr;
@@ -49,7 +50,8 @@ struct ComputeOptions {
   /// If the search for triples takes more work than this, or is overdue, the table verifies only
   /// singles, named groups and pairs. See TripleSearchOptions::max_work_count.
   std::uint64_t max_triple_work_count = UINT64_MAX;
-  /// From an earlier search, or null. A table that verifies no triples has its amendments and alarms.
+  /// From an earlier search, or null. A table that verifies no triples has its amendments and
+  /// alarms.
   const TriplePlan* kept_triples = nullptr;
 
   std::span<const double> get_ac_limits_mw() const {
@@ -70,5 +72,12 @@ ComputedTable compute_table(const GridModel& model, const GridSnapshot& snapshot
 /// than the comparison of the candidates in compute_table. Empty if no unit is registered.
 UnitCandidates search_unit_candidates(const GridModel& model, const GridSnapshot& snapshot,
                                       const Settings& settings, const ComputeOptions& options = {});
+
+/// The search for triples that a table has deferred, with no bound on its work. options.kept_plan
+/// should be that table's plan. Null if it has no triples.
+std::shared_ptr<const TriplePlan> search_triple_plan(const GridModel& model,
+                                                     const GridSnapshot& snapshot,
+                                                     const Settings& settings,
+                                                     ComputeOptions options);
 
 }  // namespace ras

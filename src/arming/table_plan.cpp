@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "arming/sort_unique.hpp"
+#include "arming/optimization/shed_order.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/entry.hpp"
 
@@ -19,12 +19,16 @@ double sum_available_mw(const TableDetails& details) {
   return std::reduce(details.zone_sheddable_mw.begin(), details.zone_sheddable_mw.end(), 0.0);
 }
 
-void add_binding_branches(const ComputedTable& computed, std::vector<KeptSingle>& singles) {
+/// A single's own feeders are one explicit entry, with a part in each zone.
+void add_explicit_entries(const ComputedTable& computed, std::vector<KeptSingle>& singles) {
   for (const ZoneSection& zone : computed.table.zones) {
     for (const Constraint& constraint : zone.constraints) {
       if (constraint.terms.size() == 1 && constraint.terms[0].contingencies.size() == 1) {
-        singles.at(constraint.terms[0].contingencies[0]).binding_branches =
-            computed.details.constraints.at(constraint.id).branches;
+        KeptSingle& single = singles.at(constraint.terms[0].contingencies[0]);
+        single.binding_branches = computed.details.constraints.at(constraint.id).branches;
+        for (const ArmedFeeder& armed : constraint.feeders) {
+          single.feeders.push_back(zone.feeders[armed.feeder_index]);
+        }
       }
     }
   }
@@ -65,16 +69,19 @@ bool is_steady_state(const TablePlan& plan, const TableDetails& details) {
 
 TablePlan extract_single_plan(const ComputedTable& computed, Settings settings) {
   const TableDetails& details = computed.details;
+  // A table in a storm keeps earlier priorities than those of its settings.
+  if (details.zone_costs != compute_zone_costs(settings)) {
+    settings = {};
+  }
   TablePlan plan = start_plan(details, std::move(settings));
   for (ContingencyId id = 0; id < computed.table.common.contingencies.size(); ++id) {
     const ContingencyDetails& entry = details.contingencies.at(id);
-    plan.singles.push_back({.feeders = get_test_entry(computed.table, id),
-                            .units = get_test_units(computed.table.common, id),
+    plan.singles.push_back({.units = get_test_units(computed.table.common, id),
                             .is_secure = entry.overloads.empty(),
                             .blocked_relief_mw = entry.blocked_relief_mw,
                             .waste_mw = std::max(0.0F, entry.armed_mw - entry.required_mw)});
   }
-  add_binding_branches(computed, plan.singles);
+  add_explicit_entries(computed, plan.singles);
   if (plan.singles.size() > max_fully_reviewed_count) {
     separate_base_shed(computed.table.common.feeder_count, plan);
   }

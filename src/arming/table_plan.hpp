@@ -69,7 +69,7 @@ struct TriplePlan {
 };
 
 /// The ComputeOptions::max_triple_work_count of a table that has a deadline.
-inline constexpr std::uint64_t max_prompt_triple_work_count = 1'000'000;
+inline constexpr std::uint64_t max_prompt_triple_work_count = 1'500'000;
 
 struct TablePlan {
   /// The singles are kept only while these are unchanged.
@@ -87,6 +87,10 @@ struct TablePlan {
   std::vector<ContingencySet> insecure_pairs;
   /// Null unless this table has started a search for triples.
   std::shared_ptr<const TriplePlan> triples;
+  /// Whether the table has finished none.
+  bool defers_triples = false;
+  /// Whether many of its lines trip other units than in the previous table.
+  bool has_new_units = false;
 };
 
 /// A plan with no entries, for the state in details.

@@ -5,6 +5,7 @@
 
 #include <functional>
 
+#include "arming/units/unit_candidates.hpp"
 #include "controller/alarms/alarm.hpp"
 #include "controller/state/replicated_state.hpp"
 #include "raft/types.hpp"
@@ -14,6 +15,8 @@ namespace ras {
 struct AcFindings;
 struct ImportStudy;
 struct LoopPlan;
+struct TablePlan;
+struct TriplePlan;
 
 /// At most one computation of each kind is outstanding. Kinds must not wait for each other.
 enum class ComputationKind : std::uint8_t {
@@ -23,11 +26,19 @@ enum class ComputationKind : std::uint8_t {
   makeup,
   entry_review,
   import_limit,
+  unit_search,
+  triple_search,
   snapshot_encoding,
   snapshot_decoding,
   snapshot_check
 };
-inline constexpr std::size_t computation_kind_count = 9;
+inline constexpr std::size_t computation_kind_count = 11;
+
+/// Whether it gives way to the kinds that have a deadline.
+inline bool is_background_kind(ComputationKind kind) {
+  return kind == ComputationKind::ac_check || kind == ComputationKind::import_limit ||
+         kind == ComputationKind::unit_search || kind == ComputationKind::triple_search;
+}
 
 struct ComputationResult {
   ComputationKind kind = ComputationKind::table;
@@ -47,6 +58,10 @@ struct ComputationResult {
   std::shared_ptr<const AcFindings> ac_findings;
   std::shared_ptr<const ImportStudy> import_study;
   std::shared_ptr<LoopPlan> loop_plan;
+  /// Of the leader's table.
+  std::shared_ptr<const TablePlan> table_plan;
+  std::shared_ptr<const TriplePlan> triple_plan;
+  std::shared_ptr<const UnitCandidates> unit_candidates;
   /// Why the computation has failed. Only kind is then set besides.
   std::optional<std::string> error;
 };

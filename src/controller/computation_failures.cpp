@@ -6,8 +6,9 @@ namespace ras {
 namespace {
 
 /// By ComputationKind, for the kinds that may fail.
-constexpr std::array<std::string_view, 6> kind_names = {"table",  "local_default", "ac_check",
-                                                        "makeup", "entry_review",  "import_limit"};
+constexpr std::array<std::string_view, 8> kind_names = {
+    "table",        "local_default", "ac_check",    "makeup",
+    "entry_review", "import_limit",  "unit_search", "triple_search"};
 /// Ends the alarm of a kind that does not run again.
 constexpr Duration alarm_timeout = 5min;
 

@@ -111,6 +111,8 @@ class Controller {
   void handle_archive_result(bool is_durable, Duration monotonic) {
     archive_queue_.handle_result(is_durable, monotonic);
   }
+  /// Makes the longest computations end soon, so that the process can.
+  void cancel_searches() { scheduler_.cancel_searches(); }
   void handle_computation_result(ComputationResult result, Duration monotonic);
   void submit_request(OperatorRequest request, Duration monotonic);
   void add_accounts(AccountList accounts) { account_exchange_.add_list(std::move(accounts)); }

@@ -3,8 +3,8 @@
 #include <numeric>
 #include <random>
 
+#include "arming/table_plan.hpp"
 #include "tests/arming/arming_fixture.hpp"
-#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -120,8 +120,8 @@ class TripleSearchTest : public ArmingTest, public testing::WithParamInterface<s
 };
 
 TEST_P(TripleSearchTest, FindsExactlyWhatAnEnumerationFinds) {
-  const auto found =
-      find_insecure_triples(draft, participants, insecure_pairs, {.thread_count = 3});
+  const auto found = find_insecure_triples(draft, participants, insecure_pairs, {.thread_count = 3})
+                         .insecure_cases.value();
   const auto loadings = compute_loadings();
   EXPECT_GT(found.size(), 20);
   EXPECT_LT(found.size(), loadings.size() - 20);
@@ -134,19 +134,28 @@ TEST_P(TripleSearchTest, FindsExactlyWhatAnEnumerationFinds) {
 }
 
 TEST_P(TripleSearchTest, CoversEveryTripleWithAPairBeyondTheBudget) {
+  const auto found =
+      find_insecure_triples(draft, participants, insecure_pairs, {.max_evaluation_count = 0})
+          .insecure_cases.value();
+  ASSERT_EQ(found.at(0).size(), 2);
+  for (const auto& item : compute_loadings()) {
+    const auto is_subset = [&](const ContingencySet& set) {
+      return set.is_subset_of({item.first.begin(), item.first.end()});
+    };
+    EXPECT_TRUE(item.second <= 1 || std::ranges::any_of(found, is_subset));
+  }
+}
+
+TEST_P(TripleSearchTest, ClaimsNothingIfItIsOverdueOrTakesTooMuchWork) {
+  const auto search = [&](const TripleSearchOptions& options) {
+    return find_insecure_triples(draft, participants, insecure_pairs, options);
+  };
   const std::stop_source overdue;
   overdue.request_stop();
-  for (const TripleSearchOptions& options :
-       {TripleSearchOptions{.max_evaluation_count = 0}, {.overdue_token = overdue.get_token()}}) {
-    const auto found = find_insecure_triples(draft, participants, insecure_pairs, options);
-    ASSERT_EQ(found.at(0).size(), 2);
-    for (const auto& item : compute_loadings()) {
-      const auto is_subset = [&](const ContingencySet& set) {
-        return set.is_subset_of({item.first.begin(), item.first.end()});
-      };
-      EXPECT_TRUE(item.second <= 1 || std::ranges::any_of(found, is_subset));
-    }
-  }
+  EXPECT_FALSE(search({.overdue_token = overdue.get_token()}).insecure_cases);
+  const std::uint64_t work_count = search({}).work_count;
+  EXPECT_FALSE(search({.max_work_count = work_count - 1}).insecure_cases);
+  EXPECT_TRUE(search({.thread_count = 3, .max_work_count = work_count}).insecure_cases);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TripleSearchTest, testing::Range(1U, 9U));
@@ -163,20 +172,19 @@ TEST_F(AssuranceTest, VouchesOnlyForTheSizesThatWereVerified) {
   EXPECT_EQ(get_assurance(singles, Contingencies{4, 9}), Assurance::unverified);
 }
 
-TEST_F(AssuranceTest, OverdueTableKeepsItsSinglesAndAlarmsWhatItHasNotVerified) {
+TEST_F(AssuranceTest, OverdueTableKeepsItsSinglesAndClaimsOnlyWhatItHasVerified) {
   const std::stop_source overdue;
   overdue.request_stop();
   const ComputedTable complete = compute();
   const ComputedTable computed = compute({.overdue_token = overdue.get_token()});
-  EXPECT_THAT(computed.details.alarms, testing::Contains(testing::Field(
-                                           &ArmingAlarm::detail, testing::HasSubstr("overdue"))));
+  EXPECT_EQ(computed.details.max_verified_size, 2);
   for (const Contingencies& ids : list_all_cases()) {
     const EntryExplanation explanation = explain_entry(model, computed, ids);
     if (ids.size() == 1) {
       EXPECT_EQ(explanation.assurance, Assurance::verified);
       EXPECT_EQ(list_entry(computed, ids), list_entry(complete, ids));
     }
-    EXPECT_TRUE(explanation.assurance == Assurance::alarmed || explanation.is_secure)
+    EXPECT_TRUE(explanation.assurance != Assurance::verified || explanation.is_secure)
         << testing::PrintToString(ids);
   }
 }
@@ -185,9 +193,12 @@ TEST_F(AssuranceTest, OverdueTableKeepsItsSinglesAndAlarmsWhatItHasNotVerified) 
 TEST_F(AssuranceTest, OverdueTableSecuresTheSetsThatACompleteOneDoes) {
   const std::stop_source overdue;
   overdue.request_stop();
-  const ComputedTable complete = compute();
-  const ComputedTable computed = compute({.overdue_token = overdue.get_token()});
-  EXPECT_KNOWN_BUG(std::ranges::all_of(list_all_cases(), [&](const Contingencies& ids) {
+  TablePlan plan;
+  const ComputedTable complete = compute({.next_plan = &plan});
+  const ComputedTable computed = compute({.overdue_token = overdue.get_token(),
+                                          .kept_plan = &plan,
+                                          .kept_triples = plan.triples.get()});
+  EXPECT_TRUE(std::ranges::all_of(list_all_cases(), [&](const Contingencies& ids) {
     return explain_entry(model, computed, ids).is_secure ||
            !explain_entry(model, complete, ids).is_secure;
   }));

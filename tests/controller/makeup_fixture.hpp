@@ -20,6 +20,12 @@ class Makeup : public ShedFixture {
   void jam_targets(std::ptrdiff_t count) {
     jammed_feeders = {entry.begin(), entry.begin() + count};
   }
+  void jam_two_largest_targets(ContingencyId contingency) {
+    std::vector<FeederId> feeders = list_targets(contingency);
+    std::ranges::sort(feeders, std::greater{},
+                      [&](FeederId feeder) { return model.feeders[feeder].load_mw; });
+    jammed_feeders = {feeders.at(0), feeders.at(1)};
+  }
   void cut_off_first_zone() { silent_substations = unreachable_substations = first_zone; }
   void split_controllers() { cut_links = {{0, 1}, {0, 2}, {1, 2}}; }
   void expect_entry_shed() const { EXPECT_NEAR(shed_mw, entry_mw, 0.05 * entry_mw); }

@@ -42,7 +42,7 @@ TEST_F(Makeup, JammedReplacementsAreReplacedInTurn) {
 
 TEST_F(Makeup, BranchReliefIsRestored) {
   const ContingencyId line = list_armed_lines().front();
-  jammed_feeders = {list_targets(line).front(), list_targets(line).back()};
+  jam_two_largest_targets(line);
   shed_for(line);
   ASSERT_GT(grid.get_max_loading_percent(), 100);
   execute_orders_for(2s);
@@ -565,7 +565,7 @@ TEST_F(Makeup, LineThatReturnsDoesNotEndThatOfAnotherLine) {
   };
   const ContingencyId other = *std::ranges::find_if(
       lines, [&](ContingencyId id) { return get_zone(id) != get_zone(line); });
-  jammed_feeders = {list_targets(line).front(), list_targets(line).back()};
+  jam_two_largest_targets(line);
   shed_for(other);
   shed_for(line);
   execute_orders_for(410ms);

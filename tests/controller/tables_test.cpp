@@ -228,30 +228,22 @@ TEST_F(Tables, ComputationInAStormEndsInTimeForItsPush) {
                              &Computation::kind);
   };
   run_until([&] { return find_computation() != leader.starved_computations.end(); });
-  const auto is_cut_short = [&] {
-    return std::ranges::any_of(
-        find_computation()->run(1).details.value_or(TableDetails{}).alarms,
-        [](const ArmingAlarm& alarm) { return alarm.detail.find("overdue") != std::string::npos; });
-  };
   run_for(timing::snapshot_lead - timing::push_pacing - timing::round_trip);
-  EXPECT_KNOWN_BUG(is_cut_short());
-  run_for(500ms);
-  EXPECT_TRUE(is_cut_short());
+  EXPECT_EQ(find_computation()->run(1).details->max_verified_size, 2);
 }
 
-TEST_F(Tables, ComputationThatOutlastsItsLeadAlarmsWhatItHasNotVerified) {
+TEST_F(Tables, ComputationThatIsOverdueVerifiesNoTriples) {
   run_until_armed();
   auto& leader = nodes[get_leader()];
   leader.is_starved = true;
   run_until([&] { return !leader.starved_computations.empty(); });
-  const auto count_alarmed_cases = [&] {
-    return leader.starved_computations.front().run(1).details->alarmed_cases.size();
+  const auto get_verified_size = [&] {
+    return leader.starved_computations.front().run(1).details->max_verified_size;
   };
-  const std::size_t complete_count = count_alarmed_cases();
-  run_for(timing::snapshot_lead - 100ms);
-  EXPECT_EQ(count_alarmed_cases(), complete_count);
+  run_for(700ms);
+  EXPECT_EQ(get_verified_size(), 3);
   run_for(200ms);
-  EXPECT_GT(count_alarmed_cases(), complete_count);
+  EXPECT_EQ(get_verified_size(), 2);
 }
 
 TEST_F(Tables, LeaderWhoseComputationStallsYieldsBeforeItsTableExpires) {

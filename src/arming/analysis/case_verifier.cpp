@@ -110,7 +110,8 @@ void CaseVerifier::restore_triple(const KeptAmendment& kept, double max_shed_mw,
     table_.compute_members(triple, entry_);
   }
   const double sufficient_mw = table_.compute_min_load_mw(triple) - remedies_.max_miscounted_mw;
-  if (sufficient_mw > 0 && table_.get_order().compute_load_mw(entry_.shed.members) < sufficient_mw) {
+  if (sufficient_mw > 0 &&
+      table_.get_order().compute_load_mw(entry_.shed.members) < sufficient_mw) {
     const Outage outage(table_.get_outages(), triple, false);
     table_.compute_effect(triple, entry_);
     if (outage.splits_grid() || !complete_balance(outage, triple, results)) {

@@ -260,7 +260,8 @@ TripleSearchResult search_triples(const SearchScope& scope, const TripleSearchOp
     flow_count += transfer_flow_count + pair.flows.size();
   }
   bounds_work_count += flow_count * scope.participants.size() / thirds_per_work_unit;
-  for (std::size_t offset = 0; offset < pairs.size() && !is_abandoned(); offset += pairs_per_batch) {
+  for (std::size_t offset = 0; offset < pairs.size() && !is_abandoned();
+       offset += pairs_per_batch) {
     const bool can_evaluate = total.evaluation_count < options.max_evaluation_count &&
                               total.insecure_cases.size() < options.max_triple_count;
     std::vector<PairResult> results(pairs_per_batch / pairs_per_task);
@@ -289,9 +290,9 @@ TripleSearchResult search_triples(const SearchScope& scope, const TripleSearchOp
 }  // namespace
 
 TripleSearchResult find_insecure_triples(const DraftTable& table,
-                                                  const std::vector<ContingencyId>& participants,
-                                                  const PairSet& insecure_pairs,
-                                                  const TripleSearchOptions& options) {
+                                         const std::vector<ContingencyId>& participants,
+                                         const PairSet& insecure_pairs,
+                                         const TripleSearchOptions& options) {
   const ShedEnvelope envelope(table, participants);
   const PrefixIndex prefix_index(table.get_order(), envelope.list_buses());
   return search_triples({table, participants, insecure_pairs, envelope, prefix_index,

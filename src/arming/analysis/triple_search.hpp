@@ -39,8 +39,8 @@ struct TripleSearchResult {
 /// The triples of participants that split the grid or overload a branch, except for those that
 /// contain an insecure pair, in ascending order. The table must have no triple term yet.
 TripleSearchResult find_insecure_triples(const DraftTable& table,
-                                                  const std::vector<ContingencyId>& participants,
-                                                  const PairSet& insecure_pairs,
-                                                  const TripleSearchOptions& options);
+                                         const std::vector<ContingencyId>& participants,
+                                         const PairSet& insecure_pairs,
+                                         const TripleSearchOptions& options);
 
 }  // namespace ras

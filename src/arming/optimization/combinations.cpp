@@ -94,6 +94,9 @@ class CombinationSearch {
     if (!has_triples) {
       restore_triples(pairs);
     }
+    if (options_.next_plan != nullptr) {
+      options_.next_plan->defers_triples = !has_triples;
+    }
     summary_.max_verified_size = has_triples ? 3 : 2;
     const std::uint64_t count = participants_.size();
     summary_.case_count +=
@@ -101,29 +104,32 @@ class CombinationSearch {
   }
 
  private:
-  using ProcessCase = std::function<void(CaseVerifier&, const ContingencySet&, VerificationResults&)>;
+  using ProcessCase =
+      std::function<void(CaseVerifier&, const ContingencySet&, VerificationResults&)>;
 
   /// A kept amendment or alarm stands until its review, so it takes no linear program.
   void secure_pairs(std::span<const ContingencySet> pairs) {
     const TablePlan* const plan = kept_.plan;
-    process_cases(pairs, false, [&](CaseVerifier& verifier, const ContingencySet& pair,
-                                    VerificationResults& results) {
-      const double max_shed_mw = compute_max_shed_mw(pair);
-      const auto& singles = table_.get_singles();
-      if (plan != nullptr && singles[pair[0]].is_kept && singles[pair[1]].is_kept &&
-          table_.can_have_terms(pair) &&
-          !is_review_due(kept_.snapshot_time, singles.size(), pair[0] + pair[1])) {
-        const KeptAmendment* const kept = find_amendment(plan->pair_amendments, pair);
-        if (!std::ranges::binary_search(plan->insecure_pairs, pair)) {
-          if (kept != nullptr && kept_.is_steady && verifier.try_kept_amendment(*kept, max_shed_mw, results)) {
-            return;
+    process_cases(
+        pairs, false,
+        [&](CaseVerifier& verifier, const ContingencySet& pair, VerificationResults& results) {
+          const double max_shed_mw = compute_max_shed_mw(pair);
+          const auto& singles = table_.get_singles();
+          if (plan != nullptr && singles[pair[0]].is_kept && singles[pair[1]].is_kept &&
+              table_.can_have_terms(pair) &&
+              (options_.overdue_token.stop_requested() ||
+               !is_review_due(kept_.snapshot_time, singles.size(), pair[0] + pair[1]))) {
+            const KeptAmendment* const kept = find_amendment(plan->pair_amendments, pair);
+            if (!std::ranges::binary_search(plan->insecure_pairs, pair)) {
+              if (kept != nullptr && verifier.try_kept_amendment(*kept, max_shed_mw, results)) {
+                return;
+              }
+            } else if (kept_.is_steady) {
+              return verifier.keep_insecure_pair(pair, kept, max_shed_mw, results);
+            }
           }
-        } else if (kept_.is_steady) {
-          return verifier.keep_insecure_pair(pair, kept, max_shed_mw, results);
-        }
-      }
-      verifier.verify_case(pair, max_shed_mw, results);
-    });
+          verifier.verify_case(pair, max_shed_mw, results);
+        });
   }
 
   void store_pairs(TablePlan& plan) const {
@@ -236,11 +242,12 @@ class CombinationSearch {
     verify_cases(miscounted, true);
     // The search that found them has applied the budgets.
     amendment_budget_ = SIZE_MAX - max_amendment_overrun;
-    process_cases(restored, true, [&](CaseVerifier& verifier, const ContingencySet& triple,
-                                      VerificationResults& results) {
-      verifier.restore_triple(*find_amendment(kept.amendments, triple), compute_max_shed_mw(triple),
-                              results);
-    });
+    process_cases(
+        restored, true,
+        [&](CaseVerifier& verifier, const ContingencySet& triple, VerificationResults& results) {
+          verifier.restore_triple(*find_amendment(kept.amendments, triple),
+                                  compute_max_shed_mw(triple), results);
+        });
   }
 
   std::size_t get_budget(std::size_t count_per_participant) const {
@@ -306,23 +313,26 @@ class CombinationSearch {
     return merge_unique(triples);
   }
 
-  std::optional<std::vector<ContingencySet>> find_triples(bool applies_gains, TriplePlan& plan) const {
-    TripleSearchResult result = find_insecure_triples(table_, participants_, insecure_pairs_,
-                                 {.applies_gains = applies_gains,
-                                  .max_evaluation_count = get_budget(max_evaluation_count),
-                                  .max_triple_count = get_budget(max_triple_count),
-                                  .thread_count = thread_count_,
-                                  .overdue_token = options_.overdue_token,
-                                  .max_work_count = options_.max_triple_work_count});
+  std::optional<std::vector<ContingencySet>> find_triples(bool applies_gains,
+                                                          TriplePlan& plan) const {
+    TripleSearchResult result =
+        find_insecure_triples(table_, participants_, insecure_pairs_,
+                              {.applies_gains = applies_gains,
+                               .max_evaluation_count = get_budget(max_evaluation_count),
+                               .max_triple_count = get_budget(max_triple_count),
+                               .thread_count = thread_count_,
+                               .overdue_token = options_.overdue_token,
+                               .max_work_count = options_.max_triple_work_count});
     plan.work_count = std::max(plan.work_count, result.work_count);
     return std::move(result.insecure_cases);
   }
 
   void verify_cases(std::span<const ContingencySet> cases, bool is_balance_only = false) {
-    process_cases(cases, is_balance_only, [&](CaseVerifier& verifier, const ContingencySet& set,
-                                              VerificationResults& results) {
-      verifier.verify_case(set, compute_max_shed_mw(set), results);
-    });
+    process_cases(
+        cases, is_balance_only,
+        [&](CaseVerifier& verifier, const ContingencySet& set, VerificationResults& results) {
+          verifier.verify_case(set, compute_max_shed_mw(set), results);
+        });
   }
 
   /// The budgets are checked between batches, so the result does not depend on the threads.
@@ -476,7 +486,8 @@ std::vector<ContingencySet> list_miscounted_deficits(const DraftTable& table,
 
 VerificationSummary secure_table(const GridModel& model, DraftTable& table,
                                  const ShedLimits& limits, const ComputeOptions& options,
-                                 const KeptSingles& kept, const std::vector<ContingencySet>& unbalanced_cases) {
+                                 const KeptSingles& kept,
+                                 const std::vector<ContingencySet>& unbalanced_cases) {
   // A set is alarmed already if a member is insecure, or needs a shed and is not armed.
   VerificationSummary summary;
   VerificationResults results;

@@ -22,6 +22,7 @@ struct VerificationSummary {
 /// ascending order, are insecure in any case.
 VerificationSummary secure_table(const GridModel& model, DraftTable& table,
                                  const ShedLimits& limits, const ComputeOptions& options,
-                                 const KeptSingles& kept, const std::vector<ContingencySet>& unbalanced_cases);
+                                 const KeptSingles& kept,
+                                 const std::vector<ContingencySet>& unbalanced_cases);
 
 }  // namespace ras

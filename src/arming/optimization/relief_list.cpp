@@ -56,8 +56,9 @@ const DraftConstraint* ReliefLists::find_list(const ReliefListKey& key) {
   std::unique_lock lock(shard.mutex);
   Slot& slot = shard.slots[key];
   lock.unlock();
-  std::call_once(slot.build_flag,
-                 [&] { slot.list = build_list(key, {*row, key.is_forward ? 1.0F : -1.0F}); });
+  std::call_once(slot.build_flag, [&] {
+    slot.list = build_list(key, {*row, key.is_forward ? 1.0F : -1.0F});
+  });
   return &slot.list;
 }
 

@@ -124,8 +124,8 @@ std::vector<Rank> ShedOrder::find_commanded_ranks(std::span<const FeederId> feed
   std::vector<Rank> found;
   found.reserve(feeder_ids.size());
   for (const FeederId feeder : feeder_ids) {
-    if (const auto rank = ranks.at(feeder); rank && !feeders[*rank].is_credited) {
-      found.push_back(*rank);
+    if (feeder < ranks.size() && ranks[feeder] && !feeders[*ranks[feeder]].is_credited) {
+      found.push_back(*ranks[feeder]);
     }
   }
   std::ranges::sort(found);

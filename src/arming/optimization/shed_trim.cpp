@@ -118,10 +118,11 @@ void trim_shed(const OutageModel& outages, const ShedOrder& order, const Outage&
   const auto add_row = [&](const Loading& loading) {
     const Outage::Sensitivity sensitivity = outage.make_sensitivity(loading);
     const MonitoredBranch& monitored = outages.get_monitored(loading);
-    rows.push_back(make_trim_row(order, plan.ranks,
-                                 (goal.targets[loading.row] - monitored.target) * monitored.limit_mw -
-                                     sensitivity.get_excess_mw(shed.effect),
-                                 [&](BusIndex bus) { return sensitivity.get_relief(bus); }));
+    rows.push_back(
+        make_trim_row(order, plan.ranks,
+                      (goal.targets[loading.row] - monitored.target) * monitored.limit_mw -
+                          sensitivity.get_excess_mw(shed.effect),
+                      [&](BusIndex bus) { return sensitivity.get_relief(bus); }));
   };
   std::vector<Loading> loadings =
       list_branch_loadings(outages, order, outage, shed, plan.binding_branches);

@@ -288,13 +288,17 @@ std::optional<SingleEntry> update_kept_entry(const OutageModel& outages, const S
       load_mw > goal.max_shed_mw || entry.relief_mw > goal.max_relief_mw) {
     return std::nullopt;
   }
-  entry.plan.optimum_mw = std::max(0.0, std::clamp(goal.deficit_mw, load_mw - std::max(0.0, kept.waste_mw), load_mw) -
-                                            entry.initial_mw);
+  entry.plan.optimum_mw =
+      std::max(0.0, std::clamp(goal.deficit_mw, load_mw - std::max(0.0, kept.waste_mw), load_mw) -
+                        entry.initial_mw);
   entry.blocked_relief_mw = is_adjusted ? 0 : kept.blocked_relief_mw;
   entry.is_kept = true;
-  entry.is_unreviewed =
-      !kept.needs_review && std::abs(load_mw - kept_mw) + kept.dropped_mw <=
-                                max_unreviewed_change_share * load_mw + order.get_mean_load_mw();
+  // A plan for the balance alone is cheap, and a feeder of an earlier zone may have returned.
+  const bool is_for_balance =
+      goal.deficit_mw > entry.initial_mw && kept.plan.binding_branches.empty();
+  entry.is_unreviewed = !kept.needs_review && !is_for_balance &&
+                        std::abs(load_mw - kept_mw) + kept.dropped_mw <=
+                            max_unreviewed_change_share * load_mw + order.get_mean_load_mw();
   return entry;
 }
 
@@ -306,13 +310,17 @@ double compute_cost(const ShedOrder& order, std::span<const Rank> ranks) {
   return cost;
 }
 
-/// Both entries have the same initial shed.
-bool is_kept_entry_preferred(const ShedOrder& order, const SingleEntry& kept,
-                             const SingleEntry& fresh) {
-  if (!kept.is_secure || !fresh.is_secure) {
-    return kept.is_secure;
+/// Lost supply is made up in strict order of priority, however little a zone's cost differs.
+bool follows_same_order(const ShedOrder& order, const SingleEntry& kept, const SingleEntry& fresh) {
+  for (Rank rank = 0; rank < order.available_count; ++rank) {
+    const bool is_member = fresh.shed.members.contains(rank);
+    if (!is_member && !order.feeders[rank].is_credited) {
+      break;
+    }
+    if (is_member && !kept.shed.members.contains(rank)) {
+      return false;
+    }
   }
-  // Lost supply is made up in strict order of priority, however little a zone's cost differs.
   const auto list_zones = [&](const SingleEntry& entry) {
     std::vector<ZoneId> zones(entry.plan.ranks.size());
     std::ranges::transform(entry.plan.ranks, zones.begin(),
@@ -320,7 +328,16 @@ bool is_kept_entry_preferred(const ShedOrder& order, const SingleEntry& kept,
     sort_unique(zones);
     return zones;
   };
-  return (!fresh.plan.binding_branches.empty() || list_zones(fresh) == list_zones(kept)) &&
+  return list_zones(fresh) == list_zones(kept);
+}
+
+/// Both entries have the same initial shed.
+bool is_kept_entry_preferred(const ShedOrder& order, const SingleEntry& kept,
+                             const SingleEntry& fresh) {
+  if (!kept.is_secure || !fresh.is_secure) {
+    return kept.is_secure;
+  }
+  return (!fresh.plan.binding_branches.empty() || follows_same_order(order, kept, fresh)) &&
          compute_cost(order, kept.plan.ranks) <=
              max_kept_cost_ratio * compute_cost(order, fresh.plan.ranks);
 }
@@ -422,6 +439,7 @@ SingleEntry compute_single_entry(const OutageModel& outages, const ShedOrder& or
   prefer_checked_entry(outages, order, contingency, goal, entry);
   finish_entry(entry);
   if (!kept || !is_kept_entry_preferred(order, *kept, entry)) {
+    entry.is_kept = kept && entry.plan.binding_branches.empty();
     return entry;
   }
   if (entry.is_secure) {

@@ -21,8 +21,9 @@ struct SingleEntry {
   bool lacks_reserves = false;
   /// The relief that the entry would have without the ReliefBound, if that leaves it insecure.
   double blocked_relief_mw = 0;
-  /// Whether it follows from SingleGoal::kept, and whether no new plan was compared with it.
+  /// Whether it continues SingleGoal::kept. A new plan for the balance alone does too.
   bool is_kept = false;
+  /// Whether no new plan was compared with it.
   bool is_unreviewed = false;
 };
 

@@ -133,7 +133,8 @@ SingleEntry SinglePlanner::compute_bounded_entry(ContingencyId id) const {
     return compute_single_entry(table_.get_outages(), table_.get_order(), id,
                                 has_units ? no_plan : base_plan_, goal);
   };
-  if (const auto& kept = goals_[id].kept; kept && !kept->needs_review && kept->blocked_relief_mw > 0) {
+  if (const auto& kept = goals_[id].kept;
+      kept && !kept->needs_review && kept->blocked_relief_mw > 0) {
     SingleGoal goal = goals_[id];
     goal.max_relief_mw = std::min(goal.max_relief_mw, compute_relief_bound_mw(id));
     if (SingleEntry bounded = compute_entry(goal); bounded.is_unreviewed) {

@@ -3,6 +3,12 @@
 #include "arming/optimization/single_planner.hpp"
 
 namespace ras {
+namespace {
+
+/// Drift alone changes the units of a smaller share of the contingencies in one table.
+constexpr double max_steady_unit_share = 0.02;
+
+}  // namespace
 
 const KeptSingle* SinglePlanner::find_kept_single(ContingencyId id) const {
   return kept_.plan != nullptr && id < kept_.plan->singles.size() ? &kept_.plan->singles[id]
@@ -62,7 +68,7 @@ void SinglePlanner::start_kept_single(ContingencyId id) {
 bool SinglePlanner::needs_comparison(ContingencyId id) const {
   const SingleEntry& single = table_.get_singles()[id];
   const KeptSingle* const kept = find_kept_single(id);
-  if (kept == nullptr || !single.is_unreviewed) {
+  if (kept == nullptr || needs_review(id) || !single.is_kept) {
     return !candidates_[id].empty() || !baselines_[id].is_secure;
   }
   return !candidates_[id].empty() &&
@@ -73,6 +79,7 @@ bool SinglePlanner::needs_comparison(ContingencyId id) const {
 void SinglePlanner::store_plan(TablePlan& plan) const {
   const ShedOrder& order = table_.get_order();
   plan.base_feeders = order.list_feeder_ids(base_plan_.ranks);
+  std::size_t new_unit_count = 0;
   for (ContingencyId id = 0; id < goals_.size(); ++id) {
     const SingleEntry& single = table_.get_singles()[id];
     KeptSingle& kept = plan.singles.emplace_back(
@@ -87,8 +94,11 @@ void SinglePlanner::store_plan(TablePlan& plan) const {
       kept.units = unit_trips_->list_ids(table_.get_common().contingencies[id].units);
       kept.baseline = baselines_[id];
       kept.candidates = {candidates_[id].begin(), candidates_[id].end()};
+      const KeptSingle* const previous = find_kept_single(id);
+      new_unit_count += previous != nullptr && previous->units != kept.units ? 1 : 0;
     }
   }
+  plan.has_new_units = double(new_unit_count) > max_steady_unit_share * double(goals_.size());
 }
 
 }  // namespace ras

@@ -14,7 +14,8 @@ namespace {
 constexpr double single_headroom_share = 0.5;
 /// Each sheds more to make up for the substation with the most load, and can find another one.
 constexpr int max_silent_attempt_count = 4;
-/// The kept units, or else those that the AC check has solved, may cost this much more than other ones.
+/// The kept units, or else those that the AC check has solved, may cost this much more than other
+/// ones.
 constexpr double max_checked_cost_ratio = 1.05;
 
 }  // namespace

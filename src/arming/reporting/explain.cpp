@@ -161,8 +161,11 @@ std::optional<std::string> compare_tables(const TableDetails& leader, const Tabl
     const double excess_mw = std::abs(theirs.required_mw - ours.required_mw) -
                              required_tolerance * std::max(theirs.required_mw, ours.required_mw) -
                              flow_tolerance * std::max(theirs.flow_mw, ours.flow_mw);
-    // Only the leader runs the AC check.
-    if (excess_mw > largest_excess_mw && !leader.ac.get_finding(id).is_corrected) {
+    // Only the leader runs the AC check, and searches for other units.
+    const bool has_same_units = std::abs(theirs.unit_mw - ours.unit_mw) <=
+                                required_tolerance * std::max(theirs.unit_mw, ours.unit_mw);
+    if (excess_mw > largest_excess_mw && has_same_units &&
+        !leader.ac.get_finding(id).is_corrected) {
       largest_excess_mw = excess_mw;
       description = fmt::format(
           "contingency {} requires {:.1f} MW in the leader's table, {:.1f} MW in this controller's",

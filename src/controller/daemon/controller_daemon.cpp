@@ -69,10 +69,9 @@ ControllerDaemon::ControllerDaemon(std::filesystem::path config_path,
   for (std::size_t kind = 0; kind < workers_.size(); ++kind) {
     workers_[kind].emplace(2);
     if (static_cast<ComputationKind>(kind) != ComputationKind::makeup) {
-      const bool is_background =
-          static_cast<ComputationKind>(kind) == ComputationKind::ac_check ||
-          static_cast<ComputationKind>(kind) == ComputationKind::import_limit;
-      const int increment = is_background ? ac_check_nice_increment : table_nice_increment;
+      const int increment = is_background_kind(static_cast<ComputationKind>(kind))
+                                ? ac_check_nice_increment
+                                : table_nice_increment;
       RAS_CHECK(workers_[kind]->try_submit([=] { lower_thread_priority(increment); }),
                 "worker {} is full", kind);
     }
@@ -139,6 +138,7 @@ void ControllerDaemon::run() {
     // A cycle counts from when it was due, so that datagrams and a late wake-up are included.
     started_at = std::min(read_monotonic_clock(), std::max(deadline, finished_at));
   }
+  controller_.cancel_searches();
   log_statistics();
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "arming/ac/ac_findings.hpp"
-#include "controller/computation.hpp"
+#include "controller/tables/plan_keeper.hpp"
 
 namespace ras {
 
@@ -14,9 +14,9 @@ class AcChecker {
   void adopt_model(const GridModel& successor);
 
   /// Returns nullopt while a check is running, if the snapshot has been checked, or if the grid has
-  /// no AC data.
+  /// no AC data. The check starts from the entries of plans.
   std::optional<Computation> start_check(std::shared_ptr<const GridSnapshot> snapshot,
-                                         const History& history);
+                                         const History& history, KeptPlans plans = {});
   void handle_result(ComputationResult result);
   /// For a follower, whose findings would be outdated by the time that it leads again.
   void discard_findings() { findings_.reset(); }

@@ -7,6 +7,7 @@
 #include "arming/local_default/default_entry.hpp"
 #include "arming/model_conversion.hpp"
 #include "arming/reporting/explain.hpp"
+#include "arming/table_plan.hpp"
 #include "base/time_units.hpp"
 #include "controller/estimation/state_estimator.hpp"
 #include "controller/tables/default_calculation.hpp"
@@ -14,6 +15,7 @@
 #include "scheme/protocol/table_image.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/default_codec.hpp"
+#include "scheme/table/entry.hpp"
 
 namespace ras {
 namespace {
@@ -142,13 +144,24 @@ TableHeader make_default_header(const std::optional<EventSources>& event_sources
 
 ComputedTable compute_single_entries(const GridModel& model, const GridSnapshot& snapshot,
                                      const Settings& settings, const StoredTable& local_default,
-                                     const TablePointer& newest) {
+                                     const TablePointer& newest, const TablePlan* kept_plan) {
   const ComputedTable credited = decode_stored_table(local_default);
+  UnitCandidates candidates(model.contingencies.size());
+  if (newest && kept_plan == nullptr && !model.trippable_units.empty()) {
+    const ComputedTable computed = decode_stored_table(*newest);
+    for (ContingencyId id = 0; id < candidates.size(); ++id) {
+      if (UnitSet units = get_test_units(computed.table.common, id); !units.empty()) {
+        candidates[id] = {std::move(units)};
+      }
+    }
+  }
   return compute_corrected_table(
       model, snapshot, settings,
       {.default_table = &credited,
        .includes_combinations = false,
-       .uses_level_1_rule = !newest || uses_level_1_rule(newest->image.header.format_level)},
+       .uses_level_1_rule = !newest || uses_level_1_rule(newest->image.header.format_level),
+       .unit_candidates = &candidates,
+       .kept_plan = kept_plan},
       *inherit_stored_findings(model, newest));
 }
 
@@ -156,7 +169,7 @@ void TableScheduler::adopt_model(const GridModel& earlier) {
   const GridModel& model = context_.model;
   drift_meter_.adopt_model(model);
   ac_checker_.adopt_model(model);
-  import_monitor_.cancel_search();
+  cancel_searches();
   if (latest_snapshot_) {
     planned_snapshot_ = convert_snapshot(earlier, model, std::move(planned_snapshot_), false);
     latest_snapshot_ = std::make_shared<const GridSnapshot>(
@@ -194,7 +207,8 @@ void TableScheduler::advance(bool has_good_inputs, TimePoint now) {
     highest_version_ = std::max(highest_version_, newest->image.id.version);
   }
   // An overdue table holds every event and ages the one in use, so it is finished with what it has.
-  if (is_computing_table_ && now - slot_.snapshot_time >= timing::snapshot_lead) {
+  if (is_computing_table_ &&
+      now - slot_.snapshot_time >= timing::snapshot_lead - min_snapshot_lead) {
     overdue_source_.request_stop();
   }
   compare_with_leader();
@@ -258,17 +272,18 @@ void TableScheduler::start_computation() {
     return;
   }
   ac_checker_.discard_findings();
-  import_monitor_.cancel_search();
+  cancel_searches();
   const History& history = context_.get_history();
   context_.outbox.computations.push_back(
       {ComputationKind::table,
        [&model = context_.model, snapshot = latest_snapshot_, settings = history.settings.back(),
         local_default = history.default_table, newest = history.find_newest_table(),
+        previous = find_previous_plan(history, slot_.snapshot_time),
         order_table = find_order_table()](std::size_t /*thread_count*/) {
          return ComputationResult{
              .details = compute_single_entries(
                             model, *snapshot, keep_zone_priorities(settings->settings, order_table),
-                            *local_default, newest)
+                            *local_default, newest, previous.extract_plan().get())
                             .details};
        }});
 }
@@ -303,16 +318,23 @@ Computation TableScheduler::make_proposal(const Slot& slot) {
            ac_findings = ac_checker_.get_findings(history.settings.back()->revision), previous,
            order_table, import_limit = import_monitor_.take_limit(get_newest_details()),
            revisions = get_input_revisions(history),
+           own_plans = plan_keeper_.get_plans(slot.snapshot_time),
+           committed_plan = find_previous_plan(history, slot.snapshot_time),
            base_header = std::move(header)](std::size_t thread_count) {
             const auto kept = order_table ? decode_arming_table(order_table->image) : std::nullopt;
             const ComputedTable credited = decode_stored_table(*local_default);
+            KeptPlans plans = own_plans;
+            plans.plan = plans.plan ? plans.plan : committed_plan.extract_plan();
+            const auto next_plan = std::make_shared<TablePlan>();
             ComputedTable computed = compute_corrected_table(
                 model, *snapshot, keep_zone_priorities(settings->settings, order_table),
-                {.default_table = &credited,
-                 .thread_count = thread_count,
-                 .uses_level_1_rule = uses_level_1_rule(base_header.format_level),
-                 .overdue_token = overdue_token,
-                 .previous_table = kept ? &*kept : nullptr},
+                plans.add_to({.default_table = &credited,
+                              .thread_count = thread_count,
+                              .uses_level_1_rule = uses_level_1_rule(base_header.format_level),
+                              .overdue_token = overdue_token,
+                              .previous_table = kept ? &*kept : nullptr,
+                              .next_plan = next_plan.get(),
+                              .max_triple_work_count = max_prompt_triple_work_count}),
                 *(ac_findings ? ac_findings : inherit_stored_findings(model, previous)));
             publish_import_limit(model, import_limit, revisions, snapshot->time, computed);
             TableHeader full_header = base_header;
@@ -324,7 +346,8 @@ Computation TableScheduler::make_proposal(const Slot& slot) {
             }
             StoredTable stored = make_stored_table(computed, id, full_header, settings->revision);
             return ComputationResult{.command = CommitTable{std::move(stored)},
-                                     .details = std::move(computed.details)};
+                                     .details = std::move(computed.details),
+                                     .table_plan = next_plan};
           }};
 }
 
@@ -423,6 +446,10 @@ void TableScheduler::handle_result(ComputationResult result, TimePoint now) {
   if (result.kind == ComputationKind::ac_check) {
     return ac_checker_.handle_result(std::move(result));
   }
+  if (result.kind == ComputationKind::unit_search ||
+      result.kind == ComputationKind::triple_search) {
+    return plan_keeper_.handle_search(std::move(result), now);
+  }
   if (result.kind == ComputationKind::import_limit) {
     if (auto probe = import_monitor_.handle_result(std::move(result), now)) {
       context_.outbox.computations.push_back(std::move(*probe));
@@ -447,8 +474,12 @@ void TableScheduler::handle_result(ComputationResult result, TimePoint now) {
   computation_time_ = now - slot_.snapshot_time;
   if (result.command) {
     leader_computation_time_ = computation_time_;
-    // It starts only now, so that it does not compete with this table for processors.
-    if (auto check = ac_checker_.start_check(latest_snapshot_, context_.get_history())) {
+    // These start only now, so that they do not compete with this table for processors.
+    std::ranges::move(plan_keeper_.handle_table(
+                          result, {context_.model, latest_snapshot_, context_.get_history()}),
+                      std::back_inserter(context_.outbox.computations));
+    if (auto check = ac_checker_.start_check(latest_snapshot_, context_.get_history(),
+                                             plan_keeper_.get_plans(slot_.snapshot_time))) {
       context_.outbox.computations.push_back(std::move(*check));
     }
     if (auto search = import_monitor_.start_search(context_.model, latest_snapshot_,

@@ -7,14 +7,17 @@
 #include "controller/estimation/unsettled_losses.hpp"
 #include "controller/tables/ac_checker.hpp"
 #include "controller/tables/import_monitor.hpp"
+#include "controller/tables/plan_keeper.hpp"
 
 namespace ras {
 
 /// The part of a table that a follower's check and an operator's preview need. It takes the
-/// findings of the AC check from newest, which may be null.
+/// findings of the AC check and the units from newest, which may be null. It follows the entries of
+/// kept_plan, unless that is null.
 ComputedTable compute_single_entries(const GridModel& model, const GridSnapshot& snapshot,
                                      const Settings& settings, const StoredTable& local_default,
-                                     const TablePointer& newest);
+                                     const TablePointer& newest,
+                                     const TablePlan* kept_plan = nullptr);
 
 /// Starts the computation of one table for each slot, and of the local default after a change of
 /// settings. The leader proposes its tables; a follower checks the leader's against its own.
@@ -33,6 +36,10 @@ class TableScheduler {
   /// Call after the context's model has changed. The table in progress is still proposed, so that
   /// the change costs no slot.
   void adopt_model(const GridModel& earlier);
+  void cancel_searches() {
+    import_monitor_.cancel_search();
+    plan_keeper_.discard_plans();
+  }
   /// A local default with other sources is replaced.
   void set_event_sources(std::optional<EventSources> sources) {
     event_sources_ = std::move(sources);
@@ -101,6 +108,7 @@ class TableScheduler {
   DriftMeter drift_meter_{context_.model};
   AcChecker ac_checker_{context_.model};
   ImportMonitor import_monitor_;
+  PlanKeeper plan_keeper_;
   Slot slot_;
   /// The snapshot of slot_, and the losses that latest_snapshot_ adds to it.
   GridSnapshot planned_snapshot_;

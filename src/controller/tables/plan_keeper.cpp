@@ -1,0 +1,153 @@
+#include "controller/tables/plan_keeper.hpp"
+
+#include "arming/ac/ac_check.hpp"
+#include "arming/table_plan.hpp"
+#include "scheme/protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+/// Drift changes the best units and the triples' feeders only slowly. See journal/kept-plan.md.
+constexpr Duration min_search_interval = 60s;
+/// A slow host spends at most this part of its time on one kind of periodic search.
+constexpr int max_duty_divisor = 10;
+
+std::size_t get_background_thread_count(std::size_t thread_count) {
+  return (thread_count + 1) / 2;
+}
+
+bool is_recent(TimePoint plan_time, TimePoint snapshot_time) {
+  return std::chrono::abs(snapshot_time - plan_time) < timing::table_life;
+}
+
+}  // namespace
+
+ComputeOptions KeptPlans::add_to(ComputeOptions options) const {
+  options.kept_plan = plan.get();
+  options.kept_triples = triples.get();
+  options.unit_candidates = unit_candidates.get();
+  return options;
+}
+
+CommittedPlan find_previous_plan(const History& history, TimePoint snapshot_time) {
+  const TablePointer newest = history.find_newest_table();
+  return newest && is_recent(newest->image.id.snapshot_time, snapshot_time)
+             ? CommittedPlan{newest, history.find_settings(newest->settings_revision)}
+             : CommittedPlan{};
+}
+
+std::shared_ptr<const TablePlan> CommittedPlan::extract_plan() const {
+  if (!revision) {
+    return nullptr;
+  }
+  return std::make_shared<const TablePlan>(
+      extract_single_plan(decode_stored_table(*table), revision->settings));
+}
+
+bool PlanKeeper::Search::try_start(TimePoint now) {
+  // The time can have been stepped back.
+  if (is_running || (!is_outdated && now >= started_at && now < due_at)) {
+    return false;
+  }
+  *this = {.is_running = true, .started_at = now, .is_outdated = false};
+  return true;
+}
+
+KeptPlans PlanKeeper::get_plans(TimePoint snapshot_time) const {
+  KeptPlans plans = plans_;
+  if (!is_recent(plan_time_, snapshot_time)) {
+    plans.plan.reset();
+  }
+  return plans;
+}
+
+std::vector<Computation> PlanKeeper::handle_table(const ComputationResult& result,
+                                                  const TableInputs& inputs) {
+  const TablePlan& plan = *result.table_plan;
+  // The model can have changed during the calculation.
+  if (plan.singles.size() != inputs.model.contingencies.size() ||
+      plan.settings.zone_priorities.size() != inputs.model.zones.size()) {
+    return {};
+  }
+  if (!plans_.plan || plans_.plan->settings != plan.settings ||
+      !is_steady_state(*plans_.plan, *result.details)) {
+    unit_search_.is_outdated = triple_search_.is_outdated = true;
+  }
+  plans_.plan = result.table_plan;
+  plan_time_ = inputs.snapshot->time;
+  if (plan.triples) {
+    plans_.triples = plan.triples;
+  }
+  std::vector<Computation> searches;
+  if (!inputs.model.trippable_units.empty() && uses_level_1_rule(inputs.history.format_level) &&
+      unit_search_.try_start(plan_time_)) {
+    searches.push_back(make_unit_search(inputs));
+  }
+  // Lines that take other units move flows in the whole grid.
+  triple_search_.is_outdated |= plan.has_new_units;
+  if (plan.defers_triples && triple_search_.try_start(plan_time_)) {
+    searches.push_back(make_triple_search(inputs, *result.details));
+  }
+  return searches;
+}
+
+Computation PlanKeeper::make_unit_search(const TableInputs& inputs) const {
+  return {ComputationKind::unit_search,
+          [&model = inputs.model, snapshot = inputs.snapshot, plans = plans_,
+           local_default = inputs.history.default_table,
+           stop_token = unit_search_.stop_source.get_token()](std::size_t thread_count) {
+            const ComputedTable credited = decode_stored_table(*local_default);
+            return ComputationResult{
+                .kind = ComputationKind::unit_search,
+                .unit_candidates = std::make_shared<const UnitCandidates>(search_checked_candidates(
+                    model, *snapshot, plans.plan->settings,
+                    plans.add_to({.default_table = &credited,
+                                  .thread_count = get_background_thread_count(thread_count),
+                                  .overdue_token = stop_token})))};
+          }};
+}
+
+Computation PlanKeeper::make_triple_search(const TableInputs& inputs,
+                                           const TableDetails& details) const {
+  const std::vector<float>& limits_mw = details.ac.branch_limits_mw;
+  return {ComputationKind::triple_search,
+          [&model = inputs.model, snapshot = inputs.snapshot, plans = plans_,
+           local_default = inputs.history.default_table, level = inputs.history.format_level,
+           corrections = AcCorrections{.branch_limits_mw = {limits_mw.begin(), limits_mw.end()}},
+           stop_token = triple_search_.stop_source.get_token()](std::size_t thread_count) {
+            const ComputedTable credited = decode_stored_table(*local_default);
+            return ComputationResult{
+                .kind = ComputationKind::triple_search,
+                .triple_plan = search_triple_plan(
+                    model, *snapshot, plans.plan->settings,
+                    plans.add_to({.default_table = &credited,
+                                  .thread_count = get_background_thread_count(thread_count),
+                                  .uses_level_1_rule = uses_level_1_rule(level),
+                                  .overdue_token = stop_token,
+                                  .ac_corrections = &corrections}))};
+          }};
+}
+
+void PlanKeeper::handle_search(ComputationResult result, TimePoint now) {
+  Search& search = result.kind == ComputationKind::unit_search ? unit_search_ : triple_search_;
+  search.is_running = false;
+  search.due_at = search.started_at +
+                  std::max(min_search_interval, max_duty_divisor * (now - search.started_at));
+  if (search.stop_source.stop_requested()) {
+    return;
+  }
+  if (result.unit_candidates) {
+    plans_.unit_candidates = std::move(result.unit_candidates);
+  }
+  if (result.triple_plan) {
+    plans_.triples = std::move(result.triple_plan);
+  }
+}
+
+void PlanKeeper::discard_plans() {
+  plans_ = {};
+  unit_search_.stop_source.request_stop();
+  triple_search_.stop_source.request_stop();
+}
+
+}  // namespace ras

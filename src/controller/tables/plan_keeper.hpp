@@ -1,0 +1,78 @@
+#pragma once
+
+#include <stop_token>
+
+#include "arming/compute_table.hpp"
+#include "controller/computation.hpp"
+
+namespace ras {
+
+/// What a table takes from earlier calculations. Any of it may be null. It is immutable, so any
+/// thread may read it.
+struct KeptPlans {
+  std::shared_ptr<const TablePlan> plan;
+  std::shared_ptr<const TriplePlan> triples;
+  std::shared_ptr<const UnitCandidates> unit_candidates;
+
+  /// The result refers to the same plans.
+  ComputeOptions add_to(ComputeOptions options) const;
+};
+
+/// The single entries of a committed table, for a controller that has not computed it.
+struct CommittedPlan {
+  TablePointer table;
+  std::shared_ptr<const SettingsRevision> revision;
+
+  /// Decodes the table. Null if there is none.
+  std::shared_ptr<const TablePlan> extract_plan() const;
+};
+
+/// That of the newest table, if it is within a table's life of snapshot_time.
+CommittedPlan find_previous_plan(const History& history, TimePoint snapshot_time);
+
+/// Holds the leader's plan from one table to the next, and runs the searches that take too long for
+/// a table: for the units of each line, and on a large grid for the triples that need more feeders.
+/// No table waits for them.
+class PlanKeeper {
+ public:
+  /// The inputs of a table that has just been computed.
+  struct TableInputs {
+    const GridModel& model;
+    std::shared_ptr<const GridSnapshot> snapshot;
+    const History& history;
+  };
+
+  /// With no plan until the first table, or if the last one is older than a table's life.
+  KeptPlans get_plans(TimePoint snapshot_time) const;
+  /// Keeps the plan of the leader's table, and returns the searches that are due.
+  std::vector<Computation> handle_table(const ComputationResult& result, const TableInputs& inputs);
+  void handle_search(ComputationResult result, TimePoint now);
+  /// For a follower, another model or the end of the process. Cancels the searches that are
+  /// running.
+  void discard_plans();
+
+ private:
+  /// One kind of search, of which one runs at a time.
+  struct Search {
+    bool is_running = false;
+    TimePoint started_at{};
+    /// Of the next periodic search.
+    TimePoint due_at{};
+    /// Whether more than drift has changed since the last one started.
+    bool is_outdated = true;
+    std::stop_source stop_source;
+
+    /// Returns whether it is due, and then counts it as running.
+    bool try_start(TimePoint now);
+  };
+
+  Computation make_unit_search(const TableInputs& inputs) const;
+  Computation make_triple_search(const TableInputs& inputs, const TableDetails& details) const;
+
+  KeptPlans plans_;
+  TimePoint plan_time_{};
+  Search unit_search_;
+  Search triple_search_;
+};
+
+}  // namespace ras

@@ -1,0 +1,224 @@
+#include <cmath>
+#include <random>
+
+#include "arming/table_plan.hpp"
+#include "scheme/protocol/timing.hpp"
+#include "tests/arming/arming_fixture.hpp"
+#include "tests/support/export_plants.hpp"
+
+namespace ras {
+namespace {
+
+/// A grid with enough contingencies that a table reviews only some of them.
+class KeptPlanTest : public ArmingTest {
+ protected:
+  KeptPlanTest() {
+    model = sim::generate_grid({120, 6, 1200, 56}, 1);
+    reset_state();
+  }
+
+  void reset_state() {
+    settings = make_default_settings(model);
+    snapshot = make_nominal_snapshot(model);
+  }
+
+  /// Each zone's load moves by up to 0.5% from one period to the next.
+  void drift_loads() {
+    const TimePoint time = snapshot.time;
+    snapshot = make_nominal_snapshot(model);
+    snapshot.time = time;
+    ++drift_count;
+    for (FeederId id = 0; id < model.feeders.size(); ++id) {
+      snapshot.feeders[id].mw *=
+          float(1 + 0.012 * std::sin(0.2 * drift_count + 2 * model.get_feeder_zone(id)) +
+                0.008 * std::sin(0.2 * drift_count + id));
+    }
+  }
+
+  ComputedTable compute_next(ComputeOptions options = {}) {
+    snapshot.time += timing::table_period;
+    TablePlan next_plan;
+    options.kept_plan = plan ? &*plan : nullptr;
+    options.next_plan = &next_plan;
+    ComputedTable computed = compute(options);
+    plan = std::move(next_plan);
+    return computed;
+  }
+
+  static double sum_singles_mw(const ComputedTable& computed) {
+    double total_mw = 0;
+    for (const ContingencyDetails& single : computed.details.contingencies) {
+      total_mw += single.armed_mw;
+    }
+    return total_mw;
+  }
+
+  /// The load in the single entries of later that those of earlier lack.
+  static double sum_new_mw(const ComputedTable& earlier, const ComputedTable& later) {
+    std::vector<FeederId> added;
+    for (ContingencyId id = 0; id < later.details.contingencies.size(); ++id) {
+      std::ranges::set_difference(list_entry(later, {id}), list_entry(earlier, {id}),
+                                  std::back_inserter(added));
+    }
+    return get_total_mw(later.details, added);
+  }
+
+  bool is_secure(const ComputedTable& computed, const Contingencies& ids) const {
+    return assess_entry(model, computed.details, ids, list_entry(computed, ids),
+                        get_unit_entry(computed.table.common, ids))
+        .is_secure();
+  }
+
+  /// Every single, and a sample of the larger sets. Returns how many of those are verified.
+  std::size_t expect_verified_sets_secure(const ComputedTable& computed) {
+    std::vector<Contingencies> cases;
+    std::ranges::sample(list_all_cases(), std::back_inserter(cases), 100, random);
+    for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
+      cases.push_back({id});
+      cases.push_back({id, ContingencyId((id + 1 + random() % 9) % model.contingencies.size())});
+    }
+    std::erase_if(cases, [&](const Contingencies& ids) {
+      return get_assurance(computed.details, ids) != Assurance::verified;
+    });
+    for (const Contingencies& ids : cases) {
+      EXPECT_TRUE(is_secure(computed, ids)) << testing::PrintToString(ids);
+    }
+    return cases.size();
+  }
+
+  std::optional<TablePlan> plan;
+  int drift_count = 0;
+  std::mt19937 random{1};
+};
+
+TEST_F(KeptPlanTest, EntriesFollowTheDriftWithFewChangesAndLittleExtraLoad) {
+  ComputedTable kept = compute_next();
+  ComputedTable fresh = kept;
+  double kept_new_mw = 0;
+  double fresh_new_mw = 0;
+  for (int period = 0; period < 16; ++period) {
+    drift_loads();
+    const ComputedTable earlier_kept = std::exchange(kept, compute_next());
+    const ComputedTable earlier_fresh = std::exchange(fresh, compute());
+    kept_new_mw += sum_new_mw(earlier_kept, kept);
+    fresh_new_mw += sum_new_mw(earlier_fresh, fresh);
+    EXPECT_LT(sum_singles_mw(kept), 1.03 * sum_singles_mw(fresh));
+    EXPECT_EQ(kept.details.max_verified_size, 3);
+    EXPECT_LE(kept.details.alarmed_cases.size(), fresh.details.alarmed_cases.size());
+    EXPECT_GT(expect_verified_sets_secure(kept), 200);
+  }
+  EXPECT_LT(kept_new_mw, fresh_new_mw / 3);
+}
+
+TEST_F(KeptPlanTest, EntriesFollowAStepOfTheLoadInTheNextTable) {
+  compute_next();
+  for (const double load_scale : {1.06, 0.94}) {
+    snapshot = make_nominal_snapshot(model, load_scale);
+    const ComputedTable kept = compute_next();
+    const ComputedTable fresh = compute();
+    EXPECT_NEAR(sum_singles_mw(kept) / sum_singles_mw(fresh), 1, 0.05) << load_scale;
+    for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
+      EXPECT_GE(kept.details.contingencies[id].is_secure(),
+                fresh.details.contingencies[id].is_secure());
+    }
+    EXPECT_GT(expect_verified_sets_secure(kept), 100);
+  }
+}
+
+TEST_F(KeptPlanTest, EntriesAreProvedForTheNewTopology) {
+  const ContingencyId line = find_largest_line(compute_next());
+  for (const FeederId feeder : list_entry(compute(), {line})) {
+    snapshot.feeders[feeder] = {.is_closed = false};
+  }
+  snapshot.branches[model.contingencies[line].element].is_closed = false;
+  const ComputedTable kept = compute_next();
+  EXPECT_NEAR(sum_singles_mw(kept) / sum_singles_mw(compute()), 1, 0.05);
+  EXPECT_GT(expect_verified_sets_secure(kept), 100);
+}
+
+TEST_F(KeptPlanTest, NoEntryKeepsAFeederThatIsSilentOrUnmeasured) {
+  const ComputedTable first = compute_next();
+  const ContingencyId line = find_largest_line(first);
+  const std::vector<FeederId> entry = list_entry(first, {line});
+  snapshot.feeders[entry.front()].is_trusted = false;
+  snapshot.feeders[entry.back()].is_bay_silent = true;
+  const ComputedTable second = compute_next();
+  EXPECT_THAT(list_entry(second, {line}),
+              testing::Each(testing::AllOf(testing::Ne(entry.front()), testing::Ne(entry.back()))));
+  EXPECT_TRUE(is_secure(second, {line}));
+}
+
+TEST_F(KeptPlanTest, OtherSettingsGiveTheSinglesOfAFreshTable) {
+  compute_next();
+  std::ranges::reverse(settings.zone_priorities);
+  EXPECT_EQ(sum_new_mw(compute(), compute_next()), 0);
+}
+
+TEST_F(KeptPlanTest, AnotherControllerContinuesTheEntriesOfATable) {
+  const ComputedTable first = compute_next();
+  plan = extract_single_plan(first, settings);
+  drift_loads();
+  const ComputedTable second = compute_next();
+  EXPECT_LT(sum_new_mw(first, second), sum_new_mw(first, compute()) / 2);
+  EXPECT_FALSE(compare_tables(second.details, compute().details));
+}
+
+TEST_F(KeptPlanTest, DoesNotDependOnTheThreads) {
+  compute_next();
+  drift_loads();
+  EXPECT_EQ(compute({.kept_plan = &*plan}), compute({.thread_count = 3, .kept_plan = &*plan}));
+}
+
+TEST_F(KeptPlanTest, TableThatDefersItsTriplesSecuresNearlyAllOfTheSearchAndClaimsNone) {
+  const ComputedTable first = compute_next({.max_triple_work_count = 0});
+  EXPECT_TRUE(plan->defers_triples);
+  const auto triples = search_triple_plan(model, snapshot, settings, {.kept_plan = &*plan});
+  drift_loads();
+  const ComputedTable second =
+      compute_next({.max_triple_work_count = 0, .kept_triples = triples.get()});
+  EXPECT_EQ(second.details.max_verified_size, 2);
+  std::size_t earlier_insecure_count = 0;
+  std::size_t insecure_count = 0;
+  for (const KeptAmendment& amendment : triples->amendments) {
+    const Contingencies ids(amendment.contingencies.begin(), amendment.contingencies.end());
+    earlier_insecure_count += is_secure(first, ids) ? 0 : 1;
+    insecure_count += is_secure(second, ids) ? 0 : 1;
+    EXPECT_EQ(get_assurance(second.details, ids), Assurance::unverified);
+  }
+  EXPECT_LT(10 * insecure_count, earlier_insecure_count);
+}
+
+TEST_F(KeptPlanTest, LineKeepsItsUnitsWithNoCandidatesUntilOneIsUnavailable) {
+  const ContingencyId line = add_export_plant(3, model).lines[0];
+  reset_state();
+  const UnitCandidates candidates = search_unit_candidates(model, snapshot, settings);
+  const UnitSet units =
+      get_test_units(compute_next({.unit_candidates = &candidates}).table.common, line);
+  ASSERT_FALSE(units.empty());
+  for (int period = 0; period < 8; ++period) {
+    drift_loads();
+    const ComputedTable kept = compute_next();
+    EXPECT_EQ(get_test_units(kept.table.common, line), units);
+    expect_verified_sets_secure(kept);
+  }
+  snapshot.generators[get_generator_index(units.front())].is_trusted = false;
+  const ComputedTable replaced = compute_next({.unit_candidates = &candidates});
+  EXPECT_THAT(
+      get_test_units(replaced.table.common, line),
+      testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(testing::Ne(units.front()))));
+}
+
+TEST_F(KeptPlanTest, InsecureLineTakesItsUnitsInTheFirstTableAfterTheSearch) {
+  const ContingencyId line = add_export_plant(3, model).lines[0];
+  reset_state();
+  EXPECT_FALSE(compute_next().details.contingencies[line].is_secure());
+  const UnitCandidates candidates = search_unit_candidates(model, snapshot, settings);
+  while (is_review_due(snapshot.time + timing::table_period, model.contingencies.size(), line)) {
+    compute_next();
+  }
+  EXPECT_TRUE(
+      compute_next({.unit_candidates = &candidates}).details.contingencies[line].is_secure());
+}
+
+}  // namespace
+}  // namespace ras

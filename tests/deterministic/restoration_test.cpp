@@ -78,8 +78,11 @@ step = [
 ])",
                                                                is_confirmed)));
     std::map<FeederId, nlohmann::json> last_operations;
+    // The first event's feeders were closed by hand, which leaves no record.
+    const auto first_event = result.records["breakers"].front().at("event_id");
     for (const auto& command : result.records["breakers"]) {
-      if (command.at("operated") == true) {
+      if (command.at("operated") == true &&
+          command.value("event_id", nlohmann::json{}) != first_event) {
         last_operations[command.at("feeder")] = command;
       }
     }

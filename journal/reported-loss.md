@@ -48,6 +48,10 @@ The substations measure the frequency, but each deciding for itself would break 
 Two more attempts failed. Watching only once the value was steady decided too late for a second trip 1 s after the return, so the watch starts with the power element, and
 takes dated readings. Reporting a ramp's return in several steps let a table cover only the first, and the second trip then shed 268 MW for 218.
 
+The answer first came from the meter at the detector's site. A second trip 1 s after the return then failed in 1 of 12 seeds, and in all of them at 0.7 s. I blamed that meter's
+four scans a second, but the latest scans of 24 meters gained under 0.1 s. The rest was the spike filter, which withholds a jump of the frequency for 500 ms. The median of
+three meters needs no such filter. With both changes all 12 seeds pass from 0.6 s.
+
 ## Other failures
 
 - The history matched copies of an event by their signed time, and so dropped an opening that came 83 ms after a partial step.

@@ -119,6 +119,7 @@ class RunRecords:
     def find_alarms(self, name):
         """The times at which the alarm was raised, whatever its subject."""
         raised = self.find_records("alarms", active=True)
+        assert all(record.keys() >= {"time_us", "node", "alarm"} for record in raised)
         return [record["time_us"] for record in raised if record["alarm"] == name]
 
     def get_trip_steps(self):

@@ -22,6 +22,7 @@ from cluster_support import (
 
 TRIP = {"at_s": 0.5, "action": "trip", "select": "largest"}
 LATENCY_FIELDS = {"count", "p50", "p99", "p999", "max"}
+# A run need not raise an alarm, so test_scenarios.py checks those fields where one must be raised.
 RECORD_FIELDS = {
     "feeders": "feeder substation zone",
     "detections": "time_us event_id contingency",
@@ -31,7 +32,6 @@ RECORD_FIELDS = {
     "physics": "event_ids min_frequency_hz max_frequency_hz max_loading_percent "
     "max_loading_without_shed_percent shed_mw",
     "acknowledgements": "time_us event_id feeder",
-    "alarms": "time_us node alarm active",
     "reports": "time_us controller event_id feeder status",
     "versions": "time_us controller version digest",
     "episodes": "event_ids version entry_feeders entry_mw prefix_feeders tripped_feeders",

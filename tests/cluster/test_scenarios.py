@@ -250,6 +250,16 @@ def test_steps_of_a_run_down_add_up_if_the_detectors_scan_together(tmp_path):
     assert first["remaining_mw"] == last["power_mw"]
 
 
+@pytest.mark.parametrize(
+    "delay_s", [0.7, pytest.param(0.3, marks=pytest.mark.xfail(strict=True, reason="known issue"))]
+)
+def test_second_trip_just_after_an_absorbed_return_is_shed_for(delay_s, tmp_path):
+    scenario = load_scenario("changes/second_trip_after_return")
+    _, restore, second_trip = scenario["step"]
+    second_trip["at_s"] = restore["at_s"] + delay_s
+    check_last_event_trips_in_full(simulate_small_scenario(tmp_path, scenario))
+
+
 @pytest.mark.skipif("RAS_GRID_DIRECTORY" not in os.environ, reason="RAS_GRID_DIRECTORY is unset")
 def test_imported_case_relative_to_the_scenario(tmp_path):
     case = Path(os.environ["RAS_GRID_DIRECTORY"]).resolve() / "case_ACTIVSg200.m"

@@ -151,17 +151,36 @@ std::optional<FrequencyReading> find_frequency_reading(const GridModel& model,
                                                        const TelemetryStore& telemetry,
                                                        NodeId detector, TimePoint now) {
   constexpr Duration max_age = 500ms;
+  constexpr std::size_t max_meter_count = 24;
+  constexpr std::size_t median_count = 3;
   const std::size_t count = model.substations.size();
-  for (std::size_t offset = 0; offset < count; ++offset) {
-    const auto id =
-        static_cast<SubstationId>((model.detector_sites[detector.index / 2] + offset) % count);
-    if (const PointRecord* const meter = telemetry.find_point({PointKind::frequency, id});
-        meter != nullptr && !meter->fault && now - meter->value_at <= max_age) {
-      return FrequencyReading{static_cast<float>(meter->value / model.frequency.nominal_hz - 1),
-                              meter->value_at};
+  const std::size_t stride = std::max<std::size_t>(1, count / max_meter_count);
+  std::vector<FrequencyReading> scans;
+  for (std::size_t start = 0; start < stride && scans.size() < median_count; ++start) {
+    for (std::size_t offset = start; offset < count; offset += stride) {
+      const auto id =
+          static_cast<SubstationId>((model.detector_sites[detector.index / 2] + offset) % count);
+      const PointRecord* const meter = telemetry.find_point({PointKind::frequency, id});
+      // The median removes one meter's spike, so a jump need not wait for its confirmation.
+      if (meter == nullptr || (meter->fault && !meter->suspect_value)) {
+        continue;
+      }
+      const double frequency_hz = meter->suspect_value.value_or(meter->value);
+      const TimePoint measured_at = meter->suspect_value ? meter->measured_at : meter->value_at;
+      if (now - measured_at <= max_age) {
+        scans.push_back(
+            {static_cast<float>(frequency_hz / model.frequency.nominal_hz - 1), measured_at});
+      }
     }
   }
-  return std::nullopt;
+  if (scans.empty()) {
+    return std::nullopt;
+  }
+  std::ranges::stable_sort(scans, std::greater{}, &FrequencyReading::measured_at);
+  scans.resize(std::min(scans.size(), median_count));
+  const TimePoint measured_at = scans.back().measured_at;
+  std::ranges::stable_sort(scans, {}, &FrequencyReading::deviation_pu);
+  return FrequencyReading{scans[scans.size() / 2].deviation_pu, measured_at};
 }
 
 void update_element_health(const GridModel& model, const TelemetryStore& telemetry,

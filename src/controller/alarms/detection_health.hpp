@@ -35,7 +35,8 @@ std::size_t count_ready_relays(const FieldHealth& health, std::uint32_t site,
 std::optional<Duration> find_scan_interval(const FieldHealth& health, std::uint32_t site,
                                            ContingencyId contingency);
 
-/// For PowerReadings: from the meter at the detector's site, or else the next one that is current.
+/// For PowerReadings: the median of the three latest scans among meters across the grid. One meter
+/// scans too rarely to show a trend before a supply that has returned can trip again.
 std::optional<FrequencyReading> find_frequency_reading(const GridModel& model,
                                                        const TelemetryStore& telemetry,
                                                        NodeId detector, TimePoint now);

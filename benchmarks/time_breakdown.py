@@ -3,7 +3,7 @@
 Usage: python3 -m benchmarks.time_breakdown OUTPUT_DIRECTORY [-- COMMAND...]
 
 COMMAND is a `ras-sim run` or `ras-sim host` that writes to OUTPUT_DIRECTORY. Without it, only the
-records of a finished run are read. Disk waits need `sysctl kernel.task_delayacct=1`.
+records of a finished run are read.
 """
 
 import json
@@ -28,7 +28,7 @@ from benchmarks.process_usage import (
 SAMPLE_DURATION_S = 20
 TICK_S = 1 / os.sysconf("SC_CLK_TCK")
 # Indices into /proc/PID/stat, after the command's name.
-TICK_FIELDS = {"user": 11, "kernel": 12, "disk": 39}
+TICK_FIELDS = {"user": 11, "kernel": 12}
 Record = dict[str, Any]
 
 
@@ -37,6 +37,7 @@ def read_thread_usage(thread: Path) -> dict[str, float]:
     _, queued_ns, slice_count = map(int, (thread / "schedstat").read_text().split())
     fields = (thread / "stat").read_text().rpartition(")")[2].split()
     ticks = {name: int(fields[index]) * TICK_S for name, index in TICK_FIELDS.items()}
+    ticks["is_on_disk"] = fields[0] == "D"
     return ticks | {"queued": queued_ns / 1e9, "slices": slice_count}
 
 
@@ -77,6 +78,9 @@ def print_usage(parent_id: int) -> None:
         role = after["role"]
         rates[role]["processes"] += 1
         resident_kib[role] = max(resident_kib[role], after["resident_kib"])
+        # The kernel's count of disk waits is wrong for some threads, so their states are sampled.
+        for sample in (before, after):
+            rates[role]["disk"] += sum(t["is_on_disk"] for t in sample["threads"].values()) / 2
         # The process's own totals include the threads that have exited.
         for name in ("user", "kernel"):
             change = after["totals"][name] - before["totals"][name]

@@ -27,14 +27,14 @@ The limits:
 - **Arming** takes one path and 30 ms for about 37 KB at 10 Mbit/s.
 - **A trip** takes the fastest path from a detector, which the emulator records for each substation.
 
-| role | processes | cores | of that in the kernel | threads waiting for a core | for the disk | wake-ups a second |
-| --- | --- | --- | --- | --- | --- | --- |
-| Controller | 5 | 6.8 | 26% | 10 | 0.5 | 17,000 |
-| Detector | 896 | 5.2 | 49% | 299 | 467 | 53,000 |
-| Substation | 2,518 | 8.1 | 47% | 156 | 475 | 80,000 |
-| Test bed: emulator | 1 | 4.6 | 57% | 13 | 0 | 80,000 |
-| Test bed: feeders | 2,518 | 2.7 | 71% | 399 | 0 | 94,000 |
-| Test bed: relays and grid | 449 | 0.6 | 70% | 1 | 0 | 6,000 |
+| role | processes | cores | of that in the kernel | threads waiting for a core | wake-ups a second |
+| --- | --- | --- | --- | --- | --- |
+| Controller | 5 | 6.8 | 26% | 10 | 17,000 |
+| Detector | 896 | 5.2 | 49% | 299 | 53,000 |
+| Substation | 2,518 | 8.1 | 47% | 156 | 80,000 |
+| Test bed: emulator | 1 | 4.6 | 57% | 13 | 80,000 |
+| Test bed: feeders | 2,518 | 2.7 | 71% | 399 | 94,000 |
+| Test bed: relays and grid | 449 | 0.6 | 70% | 1 | 6,000 |
 
 Kernel time is mostly sending, receiving and switching. The rest of each process's time is spent waiting for input.
 
@@ -42,4 +42,6 @@ Release 0.2 had a median table of 1,011 ms and a last of 7,442, 7.4 s between pu
 On a generated grid of the same size, tables took 731 ms at the median, and the median trip still took 90 ms, on paths of 17.
 
 **Conclusions.** Trips mostly wait, so the coordination must change: leases in place of the hold. The controllers are busy, so they must do less: a kept plan. The field nodes use 13 cores with no
-event. A tenth of the host's time went to clearing new pages for them, and half of the detectors were waiting for the disk at any time.
+event. A tenth of the host's time went to clearing new pages for them.
+
+I first concluded that half of the detectors wait for the disk at any time. That came from the kernel's delay accounting, which in another run gave 3,612 waiting threads for 951 processes. The tool now samples the threads' states.

@@ -118,3 +118,9 @@ the restart, and would have to act inside the 2 s after a start in which a subst
 | The frequency is between 49.17 and 49.36 Hz at the first event. | 7702333 (broad); 7701656, 7706316 (focused) | Not diagnosed further. |
 | The local default sheds nothing for 342 MW. | 7705868 (broad) | The priorities were reversed while one zone could not send. Probably each zone held a default in which the other sheds first. |
 | The local default and a table share an episode. | 7703671 (focused) | Not diagnosed. |
+
+## An unmeasured unit
+
+A unit's detectors were paused during a restoration, and it tripped with an import just after they resumed. The table sized its loss by a high estimate of 55 MW, and bounded the surplus against the same figure.
+It carried 30 MW, so 205 MW were shed for 163 and a feeder reclosed. I first suspected the reclose relay's extrapolation, but the peak would have passed its threshold. The bound now uses the low estimate, from
+the balance of supply and load. It still never cuts a shed below the high one.

@@ -64,7 +64,7 @@ network = {loss_percent = 0, loss_burst_ms = 10, duplicate_percent = 5, delay_ms
 }
 
 TEST(KnownSeed, LossesDuringARestorationNeedNoReclose) {
-  EXPECT_KNOWN_BUG(is_rule_kept("P9 no reclose", R"(
+  EXPECT_TRUE(is_rule_kept("P9 no reclose", R"(
 grid = {substations = 20, zones = 2, feeders = 100, contingencies = 10}
 system = {telemetry_per_s = 1000}
 network = {loss_burst_ms = 100, duplicate_percent = 5}

@@ -47,6 +47,16 @@ double compute_uncapped_shed_mw(const ShedLimits& limits, const ContingencySet& 
   return std::max(loss_mw, allowed_mw - std::min(import_mw, max_cut_share * limits.surplus_mw));
 }
 
+/// An unmeasured unit's loss_mw is a high estimate, which would hide a surplus.
+double estimate_least_loss_mw(const GridSnapshot& snapshot, const Contingency& contingency,
+                              double loss_mw) {
+  if (contingency.kind == ContingencyKind::line) {
+    return loss_mw;
+  }
+  const PointState& unit = snapshot.generators[contingency.element];
+  return unit.is_closed && !unit.is_trusted ? std::clamp<double>(unit.mw, 0, loss_mw) : loss_mw;
+}
+
 }  // namespace
 
 double ShedLimits::limit_export_mw(double export_mw) const {
@@ -100,8 +110,9 @@ ShedLimits make_shed_limits(const GridModel& model, const GridSnapshot& snapshot
                                  ? 0
                                  : std::max(0.0F, -snapshot.generators[contingency.element].mw);
     limits.exports_mw.push_back(export_mw);
-    limits.allowances_mw.push_back(loss_mw / max_load_growth - response_mw -
-                                   limits.limit_export_mw(export_mw));
+    limits.allowances_mw.push_back(estimate_least_loss_mw(snapshot, contingency, loss_mw) /
+                                       max_load_growth -
+                                   response_mw - limits.limit_export_mw(export_mw));
     limits.caps_mw.push_back(get_contingency_cap_mw(settings, id));
   }
   limits.cuts.resize(model.contingencies.size());

@@ -73,14 +73,13 @@ bool UnitTrips::exceeds_cap(const UnitIndices& indices) const {
 }
 
 double UnitTrips::compute_cap_penalty(const UnitIndices& indices) const {
-  // Weighed in journal/unit-planner.md.
-  constexpr double pair_penalty = 1.6;
-  constexpr double triple_penalty = 1.2;
-  const std::uint64_t output_kw = sum_max_output_kw(indices);
-  if (2 * output_kw > limits_.cap_kw) {
-    return pair_penalty;
-  }
-  return 3 * output_kw > limits_.cap_kw ? triple_penalty : 1;
+  // For each MW above a third of the cap, and above half of it. Weighed in journal/unit-planner.md.
+  constexpr double triple_price = 0.075;
+  constexpr double pair_price = 0.2;
+  const double output_mw = double(sum_max_output_kw(indices)) / 1000;
+  const double cap_mw = limits_.cap_kw / 1000.0;
+  return triple_price * std::max(0.0, output_mw - cap_mw / 3) +
+         pair_price * std::max(0.0, output_mw - cap_mw / 2);
 }
 
 std::vector<ContingencySet> UnitTrips::list_sets_above_cap(

@@ -87,7 +87,7 @@ class UnitTrips {
   double compute_max_substation_mw(const UnitIndices& indices) const;
   std::uint64_t sum_max_output_kw(const UnitIndices& indices) const;
   bool exceeds_cap(const UnitIndices& indices) const;
-  /// Multiplies the cost of a line's entry. It is above 1 if two or three entries of this output
+  /// Adds to the cost of a line's entry. It is above 0 if two or three entries of this output
   /// would exceed the cap together, and so be alarmed.
   double compute_cap_penalty(const UnitIndices& indices) const;
   /// Whether one contingency may trip these.

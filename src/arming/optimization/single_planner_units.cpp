@@ -104,7 +104,7 @@ SinglePlanner::UnitPlan SinglePlanner::plan_with_units(ContingencyId id, const U
   for (const Rank rank : entry->shed.members.list_ranks()) {
     cost += rank_costs_[rank] * order.feeders[rank].load_mw;
   }
-  return {std::move(*entry), cost * unit_trips_->compute_cap_penalty(units)};
+  return {std::move(*entry), cost + unit_trips_->compute_cap_penalty(units)};
 }
 
 // The trims of the table with no units come first. They decide which singles must stay secure.

@@ -70,11 +70,11 @@ Findings check_promises(const RunRecords& run) {
   findings.physical_outcome = run.physical_outcome;
   std::vector<ExpectedShed> sheds = compute_expected_sheds(run);
   assign_replacements(run, sheds);
-  for (const auto check :
-       {check_versions, check_trip_deadlines, check_reports, check_commands, check_shed_totals,
-        check_makeups, check_relief, check_degraded_operation, check_default_sheds, check_history,
-        check_run_downs, check_outcomes, check_overfrequency, check_frequency_loop, check_units,
-        check_warnings, check_expectations, check_completeness}) {
+  for (const auto check : {check_versions, check_trip_deadlines, check_reports, check_commands,
+                           check_shed_totals, check_makeups, check_relief, check_degraded_operation,
+                           check_default_sheds, check_history, check_unit_history, check_run_downs,
+                           check_outcomes, check_overfrequency, check_frequency_loop, check_units,
+                           check_warnings, check_expectations, check_completeness}) {
     check({run, sheds, findings});
   }
   return findings;

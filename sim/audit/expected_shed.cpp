@@ -105,7 +105,7 @@ std::ptrdiff_t count_mismatches(const RunRecords& run, const Table& table, const
 
 /// The relays cannot order losses that are closer than their own delays, and the storm budget
 /// depends on the order. What the other order withholds is not due.
-void remove_order_dependent_targets(const RunRecords& run, ExpectedShed& shed) {
+std::vector<Losses> list_possible_orders(const RunRecords& run, const ExpectedShed& shed) {
   std::vector<Losses> orders{shed.open_losses};
   for (const Loss& other : run.losses) {
     if (&other == shed.loss || std::chrono::abs(other.time - shed.loss->time) > max_relay_delay) {
@@ -119,7 +119,11 @@ void remove_order_dependent_targets(const RunRecords& run, ExpectedShed& shed) {
       orders.front().insert(orders.front().end() - 1, &other);
     }
   }
-  for (const Losses& order : orders) {
+  return orders;
+}
+
+void remove_order_dependent_targets(const RunRecords& run, ExpectedShed& shed) {
+  for (const Losses& order : list_possible_orders(run, shed)) {
     const FeederSet entry = compute_entry(*shed.table, order);
     for (const FeederId feeder : FeederSet(shed.targets)) {
       if (!entry.contains(feeder)) {
@@ -128,6 +132,32 @@ void remove_order_dependent_targets(const RunRecords& run, ExpectedShed& shed) {
       }
     }
   }
+}
+
+void add_unit_targets(const RunRecords& run, ExpectedShed& shed,
+                      std::span<const ExpectedShed> earlier) {
+  const std::set<UnitId> selected = compute_unit_entry(*shed.table, shed.open_losses);
+  std::set<UnitId> added = selected;
+  const auto earlier_losses = std::span(shed.open_losses).first(shed.open_losses.size() - 1);
+  for (const UnitId unit : compute_unit_entry(*shed.table, earlier_losses)) {
+    added.erase(unit);
+  }
+  std::erase_if(added, [&](UnitId unit) {
+    return run.is_open(unit, shed.loss->time) ||
+           std::ranges::any_of(earlier_losses, [&](const Loss* loss) {
+             return earlier[loss->index].unit_targets.contains(unit);
+           });
+  });
+  for (const Losses& order : list_possible_orders(run, shed)) {
+    const std::set<UnitId> entry = compute_unit_entry(*shed.table, order);
+    for (const UnitId unit : compute_unit_entry(*shed.table, std::array{shed.loss})) {
+      if (entry.contains(unit) != selected.contains(unit)) {
+        shed.alternative_units.insert(unit);
+      }
+    }
+  }
+  std::ranges::set_difference(added, shed.alternative_units,
+                              std::inserter(shed.unit_targets, shed.unit_targets.end()));
 }
 
 /// A new version can select other feeders for losses that an older one has shed for. No promise
@@ -187,6 +217,9 @@ ExpectedShed compute_expected_shed(const RunRecords& run, const Loss& loss,
         *shed.table, losses, {loss.time - flight_time, loss.time + max_relay_delay});
   }
   remove_order_dependent_targets(run, shed);
+  if (!run.grid.trippable_units.empty()) {
+    add_unit_targets(run, shed, earlier);
+  }
   shed.certain_targets = is_version_unknown(run, loss) ? FeederSet() : shed.targets;
   for (const Table& table : run.tables | std::views::values) {
     if (is_fresh(run, table, loss.time)) {

@@ -21,6 +21,10 @@ struct ExpectedShed {
   Losses open_losses;
   /// The feeders that this loss adds to the entry.
   FeederSet targets;
+  /// Likewise the units, if they were generating. Those that depend on the order of the losses, at
+  /// the cap or the storm budget, are in alternative_units instead.
+  std::set<UnitId> unit_targets;
+  std::set<UnitId> alternative_units;
   /// The targets that the loss alone selects in every fresh version, and that no storm budget can
   /// withhold. A node needs neither the table nor the other losses to know them.
   FeederSet certain_targets;

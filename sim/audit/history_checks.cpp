@@ -29,21 +29,21 @@ void check_acknowledgements(const Audit& audit) {
       }
     }
   }
-  for (const auto& [id, feeders] : audit.run.acknowledgements) {
-    for (const std::optional<FeederId>& feeder : feeders) {
+  for (const auto& [id, actuators] : audit.run.acknowledgements) {
+    for (const std::optional<ActuatorId>& actuator : actuators) {
       audit.findings.check("P7 acknowledged item",
                            std::any_of(episodes.lower_bound(id), episodes.upper_bound(id),
                                        [&](const auto& episode) {
-                                         return !feeder ||
-                                                episode.second->tripped_feeders.contains(*feeder);
+                                         return !actuator || episode.second->has_tripped(*actuator);
                                        }),
                            "event {}{} was acknowledged, but is not in the final history", id,
-                           feeder ? fmt::format("'s trip of feeder {}", *feeder) : "");
+                           actuator ? "'s trip of " + to_string(*actuator) : "");
     }
   }
 }
 
-/// Whether the node could hand what it knew at the time to a quorum, before it next stopped.
+}  // namespace
+
 bool could_commit(const RunRecords& run, NodeId node, TimePoint time) {
   for (Interval interval{time, time + commit_time};
        !run.faults.has_started(node, {time, interval.to});
@@ -56,6 +56,8 @@ bool could_commit(const RunRecords& run, NodeId node, TimePoint time) {
   }
   return false;
 }
+
+namespace {
 
 /// The measured power sizes the shed, so the targets rest on it only because this holds.
 void check_power(const Audit& audit, const Loss& loss) {

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "sim/audit/promise_checks.hpp"
+
 namespace ras::sim::audit {
 namespace {
 
@@ -222,6 +224,14 @@ Excuse find_expiry(const RunRecords& run, const ExpectedShed& earlier, const Los
                    "the first event's version expired before the second");
 }
 
+Excuse find_missed_unit(const RunRecords& run, const ExpectedShed& shed, UnitId unit) {
+  const NodeId node = run.get_substation(unit);
+  return choose_excuse(
+      run.find_delivery_fault(*shed.loss, node, run.trip_deadline - min_processing_time),
+      excuse_if(run.is_degraded(node, *shed.loss), "the substation was flagged degraded"),
+      find_missed_loss(run, shed, node), find_missed_table(run, shed, node));
+}
+
 Excuse find_missed_target(const RunRecords& run, const ExpectedShed& shed) {
   const Loss& loss = *shed.loss;
   const Interval deadline{loss.time, loss.time + run.trip_deadline};
@@ -233,6 +243,13 @@ Excuse find_missed_target(const RunRecords& run, const ExpectedShed& shed) {
       const NodeId node = run.get_substation(feeder);
       excuse = choose_excuse(run.find_delivery_fault(loss, node, run.trip_deadline),
                              find_missed_loss(run, shed, node), find_missed_table(run, shed, node));
+    }
+  }
+  for (const UnitId unit : shed.unit_targets) {
+    if (excuse == nullptr && !run.is_open(unit, deadline.to)) {
+      excuse = choose_excuse(
+          find_missed_unit(run, shed, unit),
+          excuse_if(run.faults.is_unit_jammed(unit, deadline), "a breaker was jammed"));
     }
   }
   // What a degraded substation would have opened is not on record.

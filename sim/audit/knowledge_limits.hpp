@@ -25,4 +25,8 @@ Excuse find_missed_target(const RunRecords& run, const ExpectedShed& shed);
 /// restoration is none, since the scheme chooses its time.
 Excuse find_unmeasured_change(const RunRecords& run, const ExpectedShed& shed);
 
+/// Why the unit's substation could not trip it on time. No detector lists a unit among its targets,
+/// so the substation needs the table itself.
+Excuse find_missed_unit(const RunRecords& run, const ExpectedShed& shed, UnitId unit);
+
 }  // namespace ras::sim::audit

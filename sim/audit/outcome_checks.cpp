@@ -51,16 +51,20 @@ Excuse find_table_statement(const RunRecords& run, const ExpectedShed& shed,
   }
   const auto contingencies = shed.open_losses | std::views::transform(&Loss::contingency);
   const ContingencySet open(contingencies.begin(), contingencies.end());
-  const auto is_closed = [&](FeederId feeder) {
-    return !run.is_open(feeder, shed.loss->time + overlap_window);
+  const auto is_closed = [&](auto actuator) {
+    return !run.is_open(actuator, shed.loss->time + overlap_window);
   };
   const ReferenceTable& rule = shed.table->rule;
+  const std::set<UnitId> units = compute_unit_entry(*shed.table, shed.open_losses);
+  const bool has_withheld_unit =
+      std::ranges::any_of(shed.alternative_units, is_closed) ||
+      !std::ranges::includes(units, compute_unit_entry(*shed.table, std::array{shed.loss}));
   return choose_excuse(
       excuse_if(rule.is_alarmed(open) && (is_frequency_secure || rule.states_deficit(open)) &&
                     !has_unused_substation(run, shed),
                 is_frequency_secure ? "the table had alarmed the case"
                                     : "the table had alarmed the case, and stated a deficit"),
-      excuse_if(is_frequency_secure && (!shed.withheld_feeders.empty() ||
+      excuse_if(is_frequency_secure && (!shed.withheld_feeders.empty() || has_withheld_unit ||
                                         std::ranges::any_of(shed.alternative_feeders, is_closed)),
                 "the storm budget withheld relief"),
       excuse_if(is_frequency_secure && !rule.is_checked(open), unverified_excuse));

@@ -51,6 +51,12 @@ class OutcomeReader {
         outcome_.shed_mw[record.at("cause")] += record.at("load_mw").get<double>();
       }
     });
+    source("actuators", [&](const nlohmann::json& record) {
+      if (record.at("operated") == true) {
+        ++outcome_.unit_trip_count;
+        outcome_.unit_mw -= record.at("step_mw").get<double>();
+      }
+    });
     std::ranges::stable_sort(episodes_, {}, &Observation::from);
     std::ranges::stable_sort(samples_, {}, &Observation::from);
     for (const LimitMember limit : limit_members) {
@@ -164,6 +170,8 @@ void PhysicalOutcome::add_outcome(const PhysicalOutcome& other) {
   keep_minimum(min_frequency_hz, other.min_frequency_hz);
   max_frequency_hz = std::max(max_frequency_hz, other.max_frequency_hz);
   max_loading_percent = std::max(max_loading_percent, other.max_loading_percent);
+  unit_trip_count += other.unit_trip_count;
+  unit_mw += other.unit_mw;
   for (const auto& [cause, load_mw] : other.shed_mw) {
     shed_mw[cause] += load_mw;
   }
@@ -176,7 +184,10 @@ PhysicalOutcome read_physical_outcome(const FrequencyModel& frequency, const Rec
 PhysicalOutcome read_physical_outcome(const std::filesystem::path& directory) {
   return read_physical_outcome(load_grid(directory / "grid.json").frequency,
                                [&](const std::string& kind, const RecordHandler& handle) {
-                                 read_json_lines(directory / (kind + ".jsonl"), handle);
+                                 if (const auto path = directory / (kind + ".jsonl");
+                                     kind != "actuators" || exists(path)) {
+                                   read_json_lines(path, handle);
+                                 }
                                });
 }
 
@@ -194,7 +205,9 @@ nlohmann::ordered_json convert_outcome(const PhysicalOutcome& outcome) {
           {"max_frequency_hz", convert_optional(outcome.max_frequency_hz)},
           {"max_loading_percent", convert_optional(outcome.max_loading_percent)},
           {"shed_mw", outcome.sum_shed_mw()},
-          {"shed_mw_by_cause", outcome.shed_mw}};
+          {"shed_mw_by_cause", outcome.shed_mw},
+          {"unit_trips", outcome.unit_trip_count},
+          {"unit_mw", outcome.unit_mw}};
 }
 
 std::string format_outcome(const PhysicalOutcome& outcome) {
@@ -211,6 +224,10 @@ std::string format_outcome(const PhysicalOutcome& outcome) {
   text += fmt::format("{:.1f} MW shed", outcome.sum_shed_mw());
   for (const char* separator = ":"; const auto& [cause, load_mw] : outcome.shed_mw) {
     text += fmt::format("{} {} {:.1f}", std::exchange(separator, ","), cause, load_mw);
+  }
+  if (outcome.unit_trip_count > 0) {
+    text += fmt::format("\n{:.1f} MW of generation tripped, in {} units", outcome.unit_mw,
+                        outcome.unit_trip_count);
   }
   return text + "\n";
 }

@@ -35,13 +35,16 @@ struct PhysicalOutcome {
   std::optional<double> max_loading_percent;
   /// The load that trip commands opened, by their cause.
   std::map<std::string, double> shed_mw;
+  /// The units that they opened, which are no part of shed_mw.
+  std::size_t unit_trip_count = 0;
+  double unit_mw = 0;
 
   bool is_secure() const { return insecure_episode_count + excursions.sum_counts() == 0; }
   double sum_shed_mw() const;
   void add_outcome(const PhysicalOutcome& other);
 };
 
-/// Reads the kinds "detections", "physics", "frequency" and "breakers".
+/// Reads the kinds "detections", "physics", "frequency", "breakers" and "actuators".
 PhysicalOutcome read_physical_outcome(const FrequencyModel& frequency, const RecordSource& source);
 /// Throws InputError, naming the file and line.
 PhysicalOutcome read_physical_outcome(const std::filesystem::path& directory);

@@ -38,6 +38,8 @@ Findings check_promises(const RunRecords& run);
 void check_versions(const Audit& audit);
 /// P2.
 void check_trip_deadlines(const Audit& audit);
+/// Adds a trip at the time to the figures of the loss.
+void record_latency(const Audit& audit, const Loss& loss, NodeId substation, TimePoint time);
 /// P3.
 void check_reports(const Audit& audit);
 /// P4, and the part of P8 that forbids a trip without a cause.
@@ -57,6 +59,9 @@ void check_degraded_operation(const Audit& audit);
 void check_default_sheds(const Audit& audit);
 /// P7.
 void check_history(const Audit& audit);
+void check_unit_history(const Audit& audit);
+/// Whether the node could hand what it knew at the time to a quorum, before it next stopped.
+bool could_commit(const RunRecords& run, NodeId node, TimePoint time);
 /// The parts of P7 and P8 that the steps of a run-down must meet.
 void check_run_downs(const Audit& audit);
 /// The part of P8 that requires a secure grid.

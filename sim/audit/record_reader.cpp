@@ -1,5 +1,6 @@
 #include "base/errors.hpp"
 #include "base/time_units.hpp"
+#include "grid/trippable_units.hpp"
 #include "sim/audit/loss_index.hpp"
 #include "sim/audit/unloaded_losses.hpp"
 
@@ -23,6 +24,7 @@ class RecordReader {
     run_.grid = std::move(grid);
     run_.commands.resize(run_.grid.feeders.size());
     run_.reports.resize(run_.grid.feeders.size());
+    run_.unit_reports.resize(run_.grid.generators.size());
     const auto read_kind = [&](const char* kind, void (RecordReader::*method)(const json&)) {
       source(kind, std::bind_front(method, this));
     };
@@ -35,6 +37,7 @@ class RecordReader {
     read_kind("breakers", &RecordReader::add_command);
     read_kind("actuators", &RecordReader::add_unit_command);
     index_commands();
+    mark_commanded_losses();
     read_tables(source, run_);
     read_kind("episodes", &RecordReader::add_history_episode);
     index_.assign_history(run_.history, run_.tables);
@@ -51,6 +54,19 @@ class RecordReader {
  private:
   FeederId read_feeder(const json& value) const {
     return read_index(value, "feeder", run_.grid.feeders.size());
+  }
+
+  UnitId read_unit(const json& value, const char* key = "unit") const {
+    return UnitId{read_index(value, key, run_.grid.generators.size())};
+  }
+
+  /// nullopt if the record names neither a feeder nor a unit.
+  std::optional<ActuatorId> read_actuator(const json& record) const {
+    if (const auto unit = record.find("unit"); unit != record.end() && !unit->is_null()) {
+      return read_unit(*unit);
+    }
+    const json& feeder = record.at("feeder");
+    return feeder.is_null() ? std::nullopt : std::optional<ActuatorId>(read_feeder(feeder));
   }
 
   FeederSet read_feeders(const json& values) const {
@@ -213,8 +229,7 @@ class RecordReader {
     if (record.at("kind") != "unit_trip") {
       throw InputError("kind is {}, but must be \"unit_trip\"", record.at("kind").dump());
     }
-    UnitCommand command{read_command(record), UnitId{read_index(record.at("actuator"), "actuator",
-                                                                run_.grid.generators.size())}};
+    UnitCommand command{read_command(record), read_unit(record.at("actuator"), "actuator")};
     command.load_mw = -record.at("step_mw").get<double>();
     auto& commands = run_.unit_commands;
     commands.insert(std::ranges::upper_bound(commands, command.time, {}, &Command::time), command);
@@ -241,10 +256,27 @@ class RecordReader {
     }
   }
 
+  void mark_commanded_losses() {
+    for (const UnitCommand& command : run_.unit_commands) {
+      const auto own = find_monitoring_contingency(run_.grid, command.unit);
+      const Interval opening{command.time, command.moved_at + 2 * max_relay_delay};
+      for (Loss& loss : run_.losses) {
+        if (command.has_operated && loss.contingency == own && opening.contains(loss.time)) {
+          loss.is_commanded = loss.history_step.is_commanded = true;
+        }
+      }
+    }
+  }
+
   void add_report(const json& record) {
     if (const std::string id = record.at("event_id"); !is_test_event(id)) {
       const TimePoint time = read_time(record);
-      std::vector<Report>& reports = run_.reports[read_feeder(record.at("feeder"))];
+      const auto actuator = read_actuator(record);
+      if (!actuator) {
+        throw InputError("a report must have a feeder or a unit");
+      }
+      std::vector<Report>& reports =
+          (actuator->is_unit() ? run_.unit_reports : run_.reports)[actuator->index];
       reports.insert(std::ranges::upper_bound(reports, time, {}, &Report::time),
                      {time, read_controller(record), record.at("status"),
                       index_.name_loss(id, time), index_.find_history_loss(id)});
@@ -257,9 +289,7 @@ class RecordReader {
       if (!run_.acknowledgements.contains(*id)) {
         index_.name_loss(*id, read_time(record));
       }
-      const json& feeder = record.at("feeder");
-      run_.acknowledgements[*id].insert(feeder.is_null() ? std::nullopt
-                                                         : std::optional(read_feeder(feeder)));
+      run_.acknowledgements[*id].insert(read_actuator(record));
     }
   }
 
@@ -269,6 +299,9 @@ class RecordReader {
         .carried_count = record.value("carried_event_count", 0U),
         .detected_at = TimePoint(Duration(record.value("detected_at_us", std::int64_t{0}))),
         .tripped_feeders = read_feeders(record.at("tripped_feeders"))};
+    for (const json& unit : record.value("tripped_units", json::array())) {
+      episode.tripped_units.insert(read_unit(unit));
+    }
     const std::size_t event_count = episode.event_ids.size();
     episode.prefix_versions = record.value(
         "prefix_versions", std::vector<Version>(event_count, record.at("version").get<Version>()));
@@ -284,7 +317,9 @@ class RecordReader {
       };
       episode.steps.push_back({read_power_kw("event_remaining_kw"),
                                read_power_kw("event_witness_kw").value_or(0),
-                               read_power_kw("event_manual_shed_kw").value_or(0)});
+                               read_power_kw("event_manual_shed_kw").value_or(0),
+                               record.contains("event_commanded_by") &&
+                                   !record.at("event_commanded_by").at(index).is_null()});
     }
     for (const json& feeders : record.at("prefix_feeders")) {
       episode.prefix_feeders.push_back(read_feeders(feeders));

@@ -117,13 +117,14 @@ std::pair<std::int64_t, std::int64_t> ReferenceTable::walk_segments(
   for (const ContingencyId id : armed) {
     for (const ContingencyId line : contingencies_[id].radial_lines) {
       if (armed.contains(line)) {
-        const auto compute_without = [&](ContingencyId omitted) {
+        const auto compute_without = [&](const auto& is_omitted) {
           ContingencySet rest = armed;
-          rest.erase(omitted);
+          std::erase_if(rest, is_omitted);
           return walk_segments(rest, other_supply);
         };
-        const auto first = compute_without(id);
-        const auto second = compute_without(line);
+        const auto first =
+            compute_without([&](ContingencyId other) { return is_behind(other, line); });
+        const auto second = compute_without([&](ContingencyId other) { return other == line; });
         return {std::max(first.first, second.first), std::max(first.second, second.second)};
       }
     }

@@ -3,6 +3,8 @@
 #include <functional>
 #include <ranges>
 
+#include "grid/trippable_units.hpp"
+
 namespace ras::sim::audit {
 namespace {
 
@@ -163,6 +165,38 @@ const Command* RunRecords::find_last_operation(FeederId feeder, TimePoint time) 
 bool RunRecords::is_open(FeederId feeder, TimePoint time) const {
   const Command* const operation = find_last_operation(feeder, time);
   return operation != nullptr && operation->is_trip;
+}
+
+bool RunRecords::is_open(UnitId unit, TimePoint time) const {
+  const auto is_opening = [&](const UnitCommand& command) {
+    return command.unit == unit && command.has_operated && command.time <= time &&
+           (time <= command.moved_at ||
+            !faults.has_step({"restore", "close_by_hand"}, {command.moved_at, time}));
+  };
+  const auto is_own_loss = [&, own = find_monitoring_contingency(grid, unit)](const Loss& loss) {
+    return loss.contingency == own && !loss.run_down && !loss.remaining_kw && loss.time <= time &&
+           time < loss.returned_at;
+  };
+  return std::ranges::any_of(unit_commands, is_opening) || std::ranges::any_of(losses, is_own_loss);
+}
+
+TimePoint RunRecords::find_open_time(UnitId unit, TimePoint from) const {
+  if (is_open(unit, from)) {
+    return from;
+  }
+  TimePoint opened_at = TimePoint::max();
+  for (const UnitCommand& command : unit_commands) {
+    if (command.unit == unit && command.has_operated && command.time > from) {
+      opened_at = std::min(opened_at, command.time);
+    }
+  }
+  for (const Loss& loss : losses) {
+    // The breaker opens before the relays report that.
+    if (loss.time > from && is_open(unit, loss.time)) {
+      opened_at = std::min(opened_at, std::max(from, loss.time - max_relay_delay));
+    }
+  }
+  return opened_at;
 }
 
 TimePoint RunRecords::find_open_time(FeederId feeder, TimePoint from) const {

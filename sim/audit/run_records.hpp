@@ -4,6 +4,7 @@
 
 #include <span>
 
+#include "base/actuator.hpp"
 #include "grid/grid_model.hpp"
 #include "sim/audit/findings.hpp"
 #include "sim/audit/host_stalls.hpp"
@@ -44,6 +45,12 @@ struct HistoryEpisode {
   std::vector<StepDetails> steps;
   std::vector<FeederSet> prefix_feeders;
   FeederSet tripped_feeders;
+  std::set<UnitId> tripped_units;
+
+  bool has_tripped(ActuatorId actuator) const {
+    return actuator.is_unit() ? tripped_units.contains(actuator.get_unit())
+                              : tripped_feeders.contains(actuator.get_feeder());
+  }
 };
 
 /// The physical loss of an element, or one reported step of its run-down or return.
@@ -65,6 +72,8 @@ struct Loss {
   /// Whether it is in steps.jsonl alone: its power was just under its pickup, or another loss
   /// had just taken it, so that a relay can still show power. The scheme may report it or not.
   bool is_unloaded = false;
+  /// Whether the scheme's own command to a unit caused it.
+  bool is_commanded = false;
   /// Those whose relays can see it.
   std::vector<NodeId> detectors;
   /// When the grid was next restored, and when the element came back, which can be earlier.
@@ -127,6 +136,8 @@ struct Command {
 /// One line of actuators.jsonl. Its feeder is unused, and load_mw is the unit's output.
 struct UnitCommand : Command {
   UnitId unit{};
+
+  bool is_real_trip() const { return is_trip && !is_test && !is_expired; }
 };
 
 struct Report {
@@ -226,6 +237,8 @@ struct RunRecords {
   std::vector<std::vector<const Command*>> trips;
   /// In time order.
   std::vector<UnitCommand> unit_commands;
+  /// By generator, in time order.
+  std::vector<std::vector<Report>> unit_reports;
   std::vector<Outcome> outcomes;
   PhysicalOutcome physical_outcome;
   /// The losses of physics.jsonl that no relay recorded.
@@ -233,7 +246,7 @@ struct RunRecords {
   std::map<TimePoint, GridSample> samples;
   std::vector<HistoryEpisode> history;
   /// By event ID; nullopt stands for the event itself.
-  std::map<std::string, std::set<std::optional<FeederId>>> acknowledgements;
+  std::map<std::string, std::set<std::optional<ActuatorId>>> acknowledgements;
   /// By name, then by node and subject.
   std::map<std::string, std::map<NodeId, std::map<std::string, Condition>>> alarms;
   /// By version and digest, when a majority had stored it.
@@ -245,6 +258,14 @@ struct RunRecords {
 
   NodeId get_substation(FeederId feeder) const {
     return {Role::substation, grid.get_feeder_substation(feeder)};
+  }
+  NodeId get_substation(UnitId unit) const {
+    return {Role::substation,
+            grid.buses[grid.generators.at(get_generator_index(unit)).bus].substation};
+  }
+  const std::vector<Report>& get_reports(FeederId feeder) const { return reports[feeder]; }
+  const std::vector<Report>& get_reports(UnitId unit) const {
+    return unit_reports[get_generator_index(unit)];
   }
   std::vector<NodeId> list_substations() const;
   /// The controllers and the detectors: the nodes that serve tables and the time.
@@ -282,6 +303,9 @@ struct RunRecords {
   bool is_open(FeederId feeder, TimePoint time) const;
   /// The first instant, from the time on, at which the breaker is open; TimePoint::max() if none.
   TimePoint find_open_time(FeederId feeder, TimePoint from) const;
+  /// The same two for a unit, which its own loss opens too. It counts as open from the command on.
+  bool is_open(UnitId unit, TimePoint time) const;
+  TimePoint find_open_time(UnitId unit, TimePoint from) const;
   /// Whether the command closed a feeder before any restoration had followed its loss.
   bool is_automatic_reclose(const Command& command) const;
   double sum_opened_mw(std::string_view cause, Interval interval) const;

@@ -40,16 +40,6 @@ Excuse find_trip_excuse(const RunRecords& run, const ExpectedShed& shed, FeederI
                        has_table_trip ? nullptr : find_disagreement(run, shed, node));
 }
 
-void record_latency(const Audit& audit, const Loss& loss, NodeId substation, TimePoint time) {
-  if (const auto floor = loss.floors.find(substation.index);
-      floor != loss.floors.end() && floor->second) {
-    LossFigures& figures = audit.findings.losses[loss.index];
-    audit.findings.trip_latencies.push_back(time - loss.time);
-    figures.latency = std::max(figures.latency, std::optional(time - loss.time));
-    figures.max_floor = std::max(figures.max_floor, *floor->second);
-  }
-}
-
 void check_target(const Audit& audit, const ExpectedShed& shed, FeederId feeder) {
   const RunRecords& run = audit.run;
   const Loss& loss = *shed.loss;
@@ -217,9 +207,20 @@ void check_single_operation(const Audit& audit, const std::vector<Command>& comm
 
 }  // namespace
 
+void record_latency(const Audit& audit, const Loss& loss, NodeId substation, TimePoint time) {
+  if (const auto floor = loss.floors.find(substation.index);
+      floor != loss.floors.end() && floor->second) {
+    LossFigures& figures = audit.findings.losses[loss.index];
+    audit.findings.trip_latencies.push_back(time - loss.time);
+    figures.latency = std::max(figures.latency, std::optional(time - loss.time));
+    figures.max_floor = std::max(figures.max_floor, *floor->second);
+  }
+}
+
 void check_trip_deadlines(const Audit& audit) {
   for (const ExpectedShed& shed : audit.sheds) {
-    audit.findings.losses[shed.loss->index].target_count = shed.targets.size();
+    audit.findings.losses[shed.loss->index].target_count =
+        shed.targets.size() + shed.unit_targets.size();
     check_default_deadlines(audit, shed);
     check_top_up_deadlines(audit, shed);
     for (const FeederId feeder : shed.targets) {

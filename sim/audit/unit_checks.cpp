@@ -9,70 +9,26 @@
 namespace ras::sim::audit {
 namespace {
 
-using UnitIds = std::set<UnitId>;
-
-NodeId get_unit_substation(const RunRecords& run, UnitId unit) {
-  const BusIndex bus = run.grid.generators.at(get_generator_index(unit)).bus;
-  return {Role::substation, run.grid.buses[bus].substation};
-}
-
-bool is_real_trip(const UnitCommand& command) {
-  return command.is_trip && !command.is_test && !command.is_expired;
-}
-
-/// Whether a command or its own loss has opened the unit by the time, and nothing has restored it.
-bool is_unit_open(const RunRecords& run, UnitId unit, TimePoint time) {
-  const auto is_opening = [&](const UnitCommand& command) {
-    return command.unit == unit && command.has_operated && command.time <= time &&
-           !run.faults.has_step({"restore", "close_by_hand"}, {command.time, time});
-  };
-  const auto is_own_loss = [&, own = find_monitoring_contingency(run.grid, unit)](auto& loss) {
-    return loss.contingency == own && loss.time <= time && time < loss.returned_at;
-  };
-  return std::ranges::any_of(run.unit_commands, is_opening) ||
-         std::ranges::any_of(run.losses, is_own_loss);
-}
-
-/// The units that the loss adds to the entry, and that were generating at it.
-UnitIds list_unit_targets(const RunRecords& run, const ExpectedShed& shed) {
-  if (shed.table == nullptr) {
-    return {};
-  }
-  UnitIds targets = compute_unit_entry(*shed.table, shed.open_losses);
-  const auto earlier = std::span(shed.open_losses).first(shed.open_losses.size() - 1);
-  for (const UnitId unit : compute_unit_entry(*shed.table, earlier)) {
-    targets.erase(unit);
-  }
-  std::erase_if(targets, [&](UnitId unit) { return is_unit_open(run, unit, shed.loss->time); });
-  return targets;
-}
-
-/// No detector lists a unit among its targets, so its substation needs the table itself.
-Excuse find_unit_excuse(const RunRecords& run, const ExpectedShed& shed, UnitId unit) {
-  const NodeId node = get_unit_substation(run, unit);
-  return choose_excuse(
-      run.find_delivery_fault(*shed.loss, node, run.trip_deadline - min_processing_time),
-      excuse_if(run.is_degraded(node, *shed.loss), "the substation was flagged degraded"),
-      find_missed_loss(run, shed, node), find_missed_table(run, shed, node));
-}
-
 void check_unit_deadline(const Audit& audit, const ExpectedShed& shed, UnitId unit) {
   const RunRecords& run = audit.run;
   const Loss& loss = *shed.loss;
   const auto command = std::ranges::find_if(run.unit_commands, [&](const UnitCommand& item) {
-    return item.unit == unit && is_real_trip(item) && item.time >= shed.get_first_open_loss().time;
+    return item.unit == unit && item.is_real_trip() && item.time >= shed.get_first_open_loss().time;
   });
   const auto time =
       command == run.unit_commands.end() ? std::nullopt : std::optional(command->time);
   const Verdict verdict(time && *time <= loss.time + run.trip_deadline,
-                        [&] { return find_unit_excuse(run, shed, unit); });
+                        [&] { return find_missed_unit(run, shed, unit); });
   if (!audit.findings.check(
           "P2 unit deadline", verdict, "event {}: unit {} was {} on version {}", loss.name,
           get_generator_index(unit),
           time ? fmt::format("commanded after {:.1f} ms", to_milliseconds(*time - loss.time))
                : "never commanded",
           shed.table->version)) {
-    audit.count_miss(loss, get_unit_substation(run, unit), run.trip_deadline, time);
+    audit.count_miss(loss, run.get_substation(unit), run.trip_deadline, time);
+  }
+  if (time && *time >= loss.time && command->cause == "table") {
+    record_latency(audit, loss, run.get_substation(unit), *time);
   }
 }
 
@@ -90,7 +46,7 @@ void check_unit_version(const Audit& audit, const UnitCommand& trip) {
   }
   const ExpectedShed& shed = audit.sheds[trip.loss->index];
   const Verdict is_same(shed.table == &found->second, [&] {
-    return find_disagreement(run, shed, get_unit_substation(run, trip.unit));
+    return find_disagreement(run, shed, run.get_substation(trip.unit));
   });
   audit.findings.check(
       "P1 one unit version", is_same,
@@ -101,9 +57,19 @@ void check_unit_version(const Audit& audit, const UnitCommand& trip) {
                           [&](const Losses& open) {
                             return compute_unit_entry(found->second, open).contains(trip.unit);
                           });
-  audit.findings.check("P8 selected unit", is_selected,
-                       "event {}: unit {} was commanded, but version {} does not select it",
-                       trip.loss->name, unit, trip.version);
+  audit.findings.check(
+      "P8 selected unit",
+      {is_selected,
+       [&] {
+         return choose_excuse(
+             excuse_if(shed.alternative_units.contains(trip.unit),
+                       "another event was simultaneous or still in flight"),
+             compute_unit_entry(found->second, std::array{trip.loss}).contains(trip.unit)
+                 ? find_disagreement(run, shed, run.get_substation(trip.unit))
+                 : nullptr);
+       }},
+      "event {}: unit {} was commanded, but version {} does not select it", trip.loss->name, unit,
+      trip.version);
 }
 
 void check_unit_command(const Audit& audit, const UnitCommand& command) {
@@ -141,13 +107,12 @@ void check_unit_command(const Audit& audit, const UnitCommand& command) {
 void check_unit_operations(const Audit& audit) {
   std::map<std::pair<UnitId, const Loss*>, TimePoint> opening_times;
   for (const UnitCommand& command : audit.run.unit_commands) {
-    if (!is_real_trip(command) || command.loss == nullptr) {
+    if (!command.is_real_trip() || command.loss == nullptr) {
       continue;
     }
     const auto opening = opening_times.find({command.unit, command.loss});
-    const bool is_repeat =
-        opening != opening_times.end() &&
-        (command.has_operated || !is_unit_open(audit.run, command.unit, command.time));
+    const bool is_repeat = opening != opening_times.end() &&
+                           (command.has_operated || !audit.run.is_open(command.unit, command.time));
     audit.findings.check("P4 single unit operation", !is_repeat,
                          "event {}: unit {} was commanded again after it had opened",
                          command.loss->name, get_generator_index(command.unit));
@@ -176,13 +141,13 @@ void check_generation_total(const Audit& audit, std::span<const ExpectedShed> sh
   double unavailable_mw = 0;
   for (const ExpectedShed& shed : sheds) {
     losses.push_back(shed.loss);
-    for (const UnitId unit : list_unit_targets(run, shed)) {
+    for (const UnitId unit : shed.unit_targets) {
       const double output_mw = shed.table->rule.get_unit_mw(unit);
       if (targets_mw.emplace(unit, output_mw).second) {
         const Interval deadline{shed.loss->time, shed.loss->time + run.trip_deadline};
         const bool is_unavailable =
-            !is_unit_open(run, unit, deadline.to) &&
-            (run.faults.is_unit_jammed(unit, deadline) || find_unit_excuse(run, shed, unit));
+            !run.is_open(unit, deadline.to) &&
+            (run.faults.is_unit_jammed(unit, deadline) || find_missed_unit(run, shed, unit));
         entry_mw += output_mw;
         unavailable_mw += is_unavailable ? output_mw : 0;
       }
@@ -221,7 +186,7 @@ void check_units(const Audit& audit) {
   check_unit_operations(audit);
   auto episode_begin = audit.sheds.begin();
   for (auto shed = audit.sheds.begin(); shed != audit.sheds.end(); ++shed) {
-    for (const UnitId unit : list_unit_targets(audit.run, *shed)) {
+    for (const UnitId unit : shed->unit_targets) {
       check_unit_deadline(audit, *shed, unit);
     }
     check_generation_cap(audit, *shed);

@@ -47,8 +47,8 @@ void Network::record_message(const ReceivedMessage& message) {
     }
   } else if (const auto* const acknowledgement = std::get_if<Acknowledgement>(&message.message)) {
     for (const TripRecord& trip : acknowledgement->trips) {
-      if (trip.event && trip.actuator.is_feeder() && trip.outcome == TripOutcome::tripped) {
-        world_.record_acknowledgement(*trip.event, trip.actuator.get_feeder());
+      if (trip.event && trip.outcome == TripOutcome::tripped) {
+        world_.record_acknowledgement(*trip.event, trip.actuator);
       }
     }
   }

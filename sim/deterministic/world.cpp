@@ -51,11 +51,13 @@ void World::add_record(const std::string& kind, nlohmann::json record) {
   records[kind].push_back(std::move(record));
 }
 
-void World::record_acknowledgement(const EventId& event, std::optional<FeederId> feeder) {
-  if (acknowledged_items_.emplace(event, feeder).second) {
-    add_record("acknowledgements",
-               {{"event_id", to_string(event)},
-                {"feeder", feeder ? nlohmann::json(*feeder) : nlohmann::json()}});
+void World::record_acknowledgement(const EventId& event, std::optional<ActuatorId> actuator) {
+  if (acknowledged_items_.emplace(event, actuator).second) {
+    nlohmann::json record{{"event_id", to_string(event)}, {"feeder", nullptr}};
+    if (actuator) {
+      record[std::string(to_string(actuator->kind))] = actuator->index;
+    }
+    add_record("acknowledgements", std::move(record));
   }
 }
 

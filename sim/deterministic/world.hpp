@@ -28,7 +28,7 @@ class World {
   /// time_us is the current time, unless the record has it.
   void add_record(const std::string& kind, nlohmann::json record);
   /// Of an event, or with a feeder of one of its trips. Only the first is recorded.
-  void record_acknowledgement(const EventId& event, std::optional<FeederId> feeder);
+  void record_acknowledgement(const EventId& event, std::optional<ActuatorId> actuator);
 
   template <typename... Arguments>
   void log(fmt::format_string<Arguments...> format, Arguments&&... arguments) const {
@@ -76,7 +76,7 @@ class World {
  private:
   void print_log_line(std::string_view text) const;
 
-  std::set<std::pair<EventId, std::optional<FeederId>>> acknowledged_items_;
+  std::set<std::pair<EventId, std::optional<ActuatorId>>> acknowledged_items_;
 };
 
 }  // namespace ras::sim::deterministic

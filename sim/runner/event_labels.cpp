@@ -65,7 +65,8 @@ void rename_events(const fs::path& path, const Renaming& renaming) {
 class SchemeEvents {
  public:
   explicit SchemeEvents(const fs::path& directory) {
-    for (const char* const name : {"log.jsonl", record_names::breakers, "acknowledgements.jsonl"}) {
+    for (const char* const name :
+         {"log.jsonl", record_names::breakers, record_names::actuators, "acknowledgements.jsonl"}) {
       visit_records(directory / name, [&](Json& record) {
         for (const Json* const id : find_ids(record)) {
           const std::int64_t time_us = record.at("time_us");

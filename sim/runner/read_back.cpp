@@ -76,10 +76,13 @@ std::optional<std::vector<json>> fetch_episodes(const OperatorApi& api) {
 /// Whether the episodes have every detected event, and every trip that a running substation can
 /// still confirm.
 bool is_history_complete(Cluster& cluster, const std::vector<json>& episodes) {
-  std::map<std::string, std::set<FeederId>> stored_trips;
+  std::map<std::string, std::set<ActuatorId>> stored_trips;
   for (const json& episode : episodes) {
     for (const json& event_id : episode.at("event_ids")) {
-      stored_trips[event_id] = episode.at("tripped_feeders").get<std::set<FeederId>>();
+      const auto feeders = episode.at("tripped_feeders").get<std::vector<FeederId>>();
+      const auto units = episode.value("tripped_units", UnitSet());
+      stored_trips[event_id] = {feeders.begin(), feeders.end()};
+      stored_trips[event_id].insert(units.begin(), units.end());
     }
   }
   const auto is_event_stored = [&](const json& detection) {
@@ -88,11 +91,14 @@ bool is_history_complete(Cluster& cluster, const std::vector<json>& episodes) {
   const auto is_trip_stored = [&](const json& command) {
     return !command.at("operated") || !command.value("event_id", json()).is_string() ||
            !cluster.get_availability().is_up({Role::substation, command.at("substation")}) ||
-           stored_trips[command.at("event_id")].contains(command.at("feeder"));
+           stored_trips[command.at("event_id")].contains(
+               command.contains("actuator") ? ActuatorId(command.at("actuator").get<UnitId>())
+                                            : command.at("feeder").get<FeederId>());
   };
   return std::ranges::all_of(read_own_records(cluster, record_names::detections),
                              is_event_stored) &&
-         std::ranges::all_of(read_own_records(cluster, record_names::breakers), is_trip_stored);
+         std::ranges::all_of(read_own_records(cluster, record_names::breakers), is_trip_stored) &&
+         std::ranges::all_of(read_own_records(cluster, record_names::actuators), is_trip_stored);
 }
 
 std::vector<json> wait_for_episodes(Cluster& cluster) {
@@ -167,9 +173,11 @@ void read_back_history(Cluster& cluster, StepPlayer& player) {
     versions.insert(episode.at("version").get<Version>());
   }
   file.flush_records();
-  for (const json& command : read_own_records(cluster, record_names::breakers)) {
-    if (command.value("version", json()).is_number()) {
-      versions.insert(command.at("version").get<Version>());
+  for (const char* const name : {record_names::breakers, record_names::actuators}) {
+    for (const json& command : read_own_records(cluster, name)) {
+      if (command.value("version", json()).is_number()) {
+        versions.insert(command.at("version").get<Version>());
+      }
     }
   }
   for (const Version version : cluster.get_tables().keep_only(versions)) {

@@ -146,8 +146,9 @@ Expectations parse_expect_table(const TomlValue& table) {
   Expectations limits;
   for (const std::string& key : keys) {
     if (const auto value = table.find(key)) {
-      limits[key] = key.ends_with("_mw") ? value->as_number(0, 1e9)
-                                         : static_cast<double>(value->as_integer<std::uint64_t>());
+      limits[key] = key.ends_with("_mw") || key.ends_with("_hz")
+                        ? value->as_number(0, 1e9)
+                        : static_cast<double>(value->as_integer<std::uint64_t>());
     }
   }
   return limits;

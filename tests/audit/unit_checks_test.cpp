@@ -30,12 +30,16 @@ class UnitChecksTest : public RecordedRunTest {
     erase_records("acknowledgements", {{"feeder", 0}});
     change_records("detections", json::object(), {{"contingency", 2}});
     records_["episodes"] = {json::parse(R"({"event_ids": ["2-1"], "version": 7,
-        "entry_feeders": [], "entry_mw": 0, "prefix_feeders": [[]], "tripped_feeders": []})")};
+        "entry_feeders": [], "entry_mw": 0, "prefix_feeders": [[]], "tripped_feeders": [], "tripped_units": [3, 4]})")};
     for (const char* const file : {"physics", "steps"}) {
       change_records(file, json::object(), {{"event_ids", {"2-1"}}});
     }
     add_unit_trip(5031, 3);
     add_unit_trip(5032, 4);
+    for (const int unit : {3, 4}) {
+      add_reports(5140, 0, "2-1", "tripped");
+      change_records("reports", {{"feeder", 0}}, {{"feeder", nullptr}, {"unit", unit}});
+    }
   }
 
   static void arm_units(json& table) {
@@ -53,6 +57,16 @@ class UnitChecksTest : public RecordedRunTest {
                    {"version", 7},     {"cause", "table"}};
     record.update(changes);
     add_record("actuators", time_ms, record);
+  }
+
+  /// The reports and the history of a unit that has not opened.
+  void report_failure(int unit) {
+    change_records("reports", {{"unit", unit}}, {{"status", "breaker_failed"}});
+    set_stored_units({7 - unit});
+  }
+
+  void set_stored_units(const std::vector<int>& units) {
+    records_["episodes"][0]["tripped_units"] = units;
   }
 
   void change_unit(int unit, const json& changes) {
@@ -83,6 +97,7 @@ TEST_F(UnitChecksTest, UnitIsDueWithinTheDeadline) {
 
 TEST_F(UnitChecksTest, MissingUnitIsExcusedOnlyIfItsSubstationWasUnreachable) {
   erase_records("actuators", {{"actuator", 4}});
+  report_failure(4);
   EXPECT_THAT(list_violated_rules(), ElementsAre("P2 unit deadline", "P5 generation total"));
   change_records("paths", {{"substation", 5}}, {{"floor_us", nullptr}});
   EXPECT_THAT(list_violated_rules(), IsEmpty());
@@ -90,12 +105,35 @@ TEST_F(UnitChecksTest, MissingUnitIsExcusedOnlyIfItsSubstationWasUnreachable) {
 
 TEST_F(UnitChecksTest, UnitThatStaysClosedIsExcusedOnlyIfItWasJammed) {
   change_unit(4, {{"operated", false}});
+  report_failure(4);
   add_step(6000, "jam_breakers", {{"units", {4}}});
   EXPECT_THAT(list_violated_rules(), ElementsAre("P5 generation total"));
   records_["steps"].back()["time_us"] = 1'000'000;
   EXPECT_THAT(list_violated_rules(), IsEmpty());
   add_unit_trip(6000, 5, {{"cause", "makeup"}});
+  set_stored_units({3, 5});
   EXPECT_THAT(list_violated_rules(), IsEmpty());
+}
+
+TEST_F(UnitChecksTest, EachControllerReportsAUnitOnTimeAndTruly) {
+  change_records("reports", {{"unit", 4}}, {{"time_us", 5'150'001}});
+  EXPECT_THAT(list_violated_rules(), ElementsAre("P3 first report"));
+  change_records("reports", {{"unit", 4}}, {{"time_us", 5'020'000}});
+  EXPECT_THAT(list_violated_rules(), ElementsAre("P3 true report"));
+}
+
+TEST_F(UnitChecksTest, HistoryHasExactlyTheTrippedUnits) {
+  set_stored_units({3, 4, 5});
+  EXPECT_THAT(list_violated_rules(), ElementsAre("P7 true history"));
+  set_stored_units({3});
+  add_record("acknowledgements", 5400, {{"event_id", "2-1"}, {"feeder", nullptr}, {"unit", 4}});
+  EXPECT_THAT(list_violated_rules(), ElementsAre("P7 acknowledged item", "P7 complete history"));
+}
+
+TEST_F(UnitChecksTest, LossIsStatedAsCommandedOnlyAfterASelectionOfItsUnit) {
+  records_["episodes"][0]["event_commanded_by"] = {"1-1"};
+  records_["actuators"].clear();
+  EXPECT_THAT(list_violated_rules(), Contains("P7 true cause"));
 }
 
 TEST_F(UnitChecksTest, UnitsOfOneEventUseOneVersion) {

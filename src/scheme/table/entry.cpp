@@ -252,12 +252,26 @@ class ActiveSet {
     });
   }
 
-  /// The supply of the earlier events that are behind the contingency, or that it is behind.
-  std::int64_t sum_shared_supply(ContingencyId id, std::span<const ContingencyId> earlier) const {
+  /// Whether events[index] counts, where events starts with the relieved ones.
+  bool is_counted(std::span<const ContingencyId> events, std::size_t index) const {
+    const ContingencyId id = events[index];
+    if (index < relieved_.size()) {
+      return is_active(id);
+    }
+    return get_contingency_state(common_, id) == ContingencyState::armed &&
+           !(has_units_ && is_ordered_ &&
+             is_commanded_loss(common_, events.first(index + 1), relieved_.size(), id));
+  }
+
+  /// The supply of the earlier events that are behind the last one, or that it is behind.
+  std::int64_t sum_shared_supply(std::span<const ContingencyId> events) const {
     const auto& rules = common_.contingencies;
+    const ContingencyId id = events.back();
     std::int64_t supply = 0;
-    for (const ContingencyId other : earlier) {
-      if (is_active(other) && (is_behind(rules, id, other) || is_behind(rules, other, id))) {
+    for (std::size_t index = 0; index + 1 < events.size(); ++index) {
+      if (const ContingencyId other = events[index];
+          other < rules.size() && (is_behind(rules, id, other) || is_behind(rules, other, id)) &&
+          is_counted(events, index)) {
         supply += rules[other].supply;
       }
     }
@@ -285,22 +299,17 @@ class ActiveSet {
     }
     const auto surplus = std::max<std::int64_t>(0, relief - common_.balance_headroom);
     const auto has_radial_line = [&](ContingencyId id) {
-      return is_active(id) && common_.contingencies[id].radial_line;
+      return id < common_.contingencies.size() && common_.contingencies[id].radial_line;
     };
     // Searching for shared supply takes quadratic time.
     const bool may_share_supply = std::ranges::any_of(relieved_, has_radial_line) ||
                                   std::ranges::any_of(later, has_radial_line);
     std::int64_t supply = 0;
-    for (std::size_t index = 0; index < later.size(); ++index) {
-      const ContingencyId id = later[index];
-      if (get_contingency_state(common_, id) == ContingencyState::armed &&
-          !(has_units_ && is_ordered_ &&
-            is_commanded_loss(common_, events.first(relieved_.size() + index + 1), relieved_.size(),
-                              id))) {
-        const ContingencyRule& rule = common_.contingencies[id];
-        const std::int64_t shared = may_share_supply ? sum_shared_supply(id, relieved_) +
-                                                           sum_shared_supply(id, later.first(index))
-                                                     : 0;
+    for (std::size_t index = relieved_.size(); index < events.size(); ++index) {
+      if (is_counted(events, index)) {
+        const ContingencyRule& rule = common_.contingencies[events[index]];
+        const std::int64_t shared =
+            may_share_supply ? sum_shared_supply(events.first(index + 1)) : 0;
         supply += std::max<std::int64_t>(
             0, rule.supply - shared - surplus * rule.response_permille / 1000);
       }

@@ -885,9 +885,9 @@ components:
       description: |
         400 invalid value; 401 not authenticated; 403 role or CSRF token; 404 unknown; 409 revision
         conflict, or refused in the present state; 413 body too large; 415 body not JSON; 429 too
-        many failed logins; 503 this controller has not caught up, has no leader, or accepts only
-        the user admin because it has not heard a majority for 30 s. After a 503
-        a write may still commit: repeat it with the same Idempotency-Key.
+        many failed logins; 503 this controller has not caught up, has no leader, has too many
+        reads waiting, or accepts only the user admin because it has not heard a majority for 30 s.
+        After a 503 a write may still commit: repeat it with the same Idempotency-Key.
       content:
         application/json:
           schema: {type: object, properties: {error: {type: string}}}

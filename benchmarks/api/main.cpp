@@ -1,10 +1,11 @@
-// Times provisioning, API reads and the stream at rated size, over TLS on loopback.
+// Times provisioning, API reads, the stream and a command at rated size, over TLS on loopback.
 
 #include <latch>
 #include <thread>
 
 #include "admin/provisioning/inventory.hpp"
 #include "base/errors.hpp"
+#include "base/scheduling.hpp"
 #include "tests/support/api_fixture.hpp"
 
 namespace ras {
@@ -118,6 +119,48 @@ void time_stream(ApiFixture& fixture, int reader_count, bool has_stalled_client)
                             has_stalled_client ? ", beside a stalled one" : ""));
 }
 
+/// Times a manual shed on a new connection, while each reader repeats a request without pause.
+void time_command_under_load(ApiFixture& fixture, const std::string& path, int reader_count,
+                             bool does_reader_reconnect) {
+  std::atomic<int> served_count = 0;
+  std::atomic<int> refused_count = 0;
+  std::vector<std::jthread> readers;
+  readers.reserve(reader_count);
+  for (int index = 0; index < reader_count; ++index) {
+    readers.emplace_back([&](const std::stop_token& stop) {
+      // The readers stand for other hosts, and must leave this one's cores to the server.
+      lower_thread_priority(19);
+      ApiClient client = fixture.make_client(60s);
+      const HttpHeaders headers = {{"Connection", does_reader_reconnect ? "close" : "keep-alive"}};
+      while (!stop.stop_requested()) {
+        try {
+          const bool is_served = client.send_request("GET", path, {}, headers).is_success();
+          ++(is_served ? served_count : refused_count);
+        } catch (const ApiConnectionError&) {
+          ++refused_count;
+        }
+      }
+    });
+  }
+  std::this_thread::sleep_for(3s);
+  served_count = refused_count = 0;
+  const Duration first_start = read_monotonic_clock();
+  Samples samples;
+  for (int sample = 0; sample < 5; ++sample) {
+    std::this_thread::sleep_for(300ms);
+    ApiClient client = fixture.make_client(60s);
+    const Duration start = read_monotonic_clock();
+    client.post("/api/v1/manual-sheds", {{"load_mw", 50}});
+    samples.add_since(start);
+  }
+  const double elapsed_s = (read_monotonic_clock() - first_start) / 1.0s;
+  samples.print(fmt::format("shed beside {} readers of {}{}", reader_count, path.substr(7),
+                            does_reader_reconnect ? ", reconnecting" : ""));
+  fmt::print("  reads each second: {:.0f} served, {:.0f} refused\n", served_count / elapsed_s,
+             refused_count / elapsed_s);
+  std::ranges::for_each(readers, &std::jthread::request_stop);
+}
+
 }  // namespace
 }  // namespace ras
 
@@ -129,4 +172,7 @@ int main() {
   ras::time_stream(fixture, 1, false);
   ras::time_stream(fixture, 1, true);
   ras::time_stream(fixture, 49, true);
+  ras::time_command_under_load(fixture, "/api/v1/events", 512, false);
+  ras::time_command_under_load(fixture, "/api/v1/events", 512, true);
+  ras::time_command_under_load(fixture, "/api/v1/status", 512, false);
 }

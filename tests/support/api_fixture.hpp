@@ -82,6 +82,11 @@ class ApiFixture : public OperatorService {
   }
 
   ApiClient make_client() const { return ApiClient(client_options_); }
+  ApiClient make_client(Duration timeout) const {
+    ApiClientOptions options = client_options_;
+    options.connect_timeout = options.read_timeout = timeout;
+    return ApiClient(options);
+  }
   ApiClient make_admin_client() const {
     ApiClientOptions options = client_options_;
     options.token = admin_token_;

@@ -27,6 +27,27 @@ class ApiServer::Dispatcher {
   static constexpr std::size_t max_command_size = 1 << 20;
   /// How often a stream's thread checks whether the server is stopping.
   static constexpr Duration stream_poll_period = 200ms;
+  /// A read is refused once it has waited this long among more than so many others. A refusal
+  /// without that wait would let a client that retries at once keep the connections' quota busy.
+  static constexpr Duration max_read_wait = 250ms;
+  static constexpr int max_waiting_read_count = 32;
+
+  /// Whether the read tells an operator that a command is needed, or is part of giving one.
+  static bool is_essential_read(const Route& route) {
+    return route.path == "/status" || route.path == "/alarms" || route.path == "/grid" ||
+           route.path == "/relief-proposal" || route.path.starts_with("/commands/");
+  }
+
+  void admit_read(const Route& route, httplib::Response& response) {
+    if (is_essential_read(route)) {
+      read_quota_.acquire_core();
+    } else if (!read_quota_.try_acquire_core(max_read_wait, max_waiting_read_count)) {
+      response.set_header("Retry-After", "1");
+      throw HttpError(http_status::unavailable,
+                      "over {} reads are waiting; retry later, or use another controller",
+                      max_waiting_read_count);
+    }
+  }
 
   /// Turns the method's exceptions into error responses.
   httplib::Server::Handler make_handler(void (Dispatcher::*method)(const httplib::Request&,
@@ -87,6 +108,7 @@ class ApiServer::Dispatcher {
 
   void handle_request(const httplib::Request& http, httplib::Response& response) {
     if (const auto file = find_static_file(http.path); file && is_read(http)) {
+      read_quota_.acquire_core();
       set_reply(response, *file);
     } else if (!http.path.starts_with(api_prefix)) {
       throw HttpError(http_status::not_found, "{} does not exist", http.path);
@@ -124,6 +146,10 @@ class ApiServer::Dispatcher {
       throw HttpError(http_status::forbidden, "this needs the role {}, but {} has the role {}",
                       to_string(match.route.role), principal.user, to_string(principal.role));
     }
+    if (!is_read(http)) {
+      // A grid model can take seconds to parse, which a manual shed must not wait for.
+      (match.route.path.starts_with("/model") ? read_quota_ : command_quota_).acquire_core();
+    }
     Json body = get_body(http);
     std::vector<std::string_view> query_names = match.route.query_names;
     query_names.emplace_back(allow_stale_parameter);
@@ -136,6 +162,9 @@ class ApiServer::Dispatcher {
     // Before the handler runs, because its 404 is stale too.
     if (is_read(http) && !request.view->status.is_current()) {
       response.set_header(stale_header, "true");
+    }
+    if (is_read(http)) {
+      admit_read(match.route, response);
     }
     set_reply(response,
               match.route.handle(*get_context(request.view->history->models.back()), request));
@@ -236,6 +265,8 @@ class ApiServer::Dispatcher {
   std::shared_ptr<Context> context_;
   AccessControl access_;
   std::atomic<int> stream_count_ = 0;
+  CpuQuota read_quota_{std::max<unsigned>(1, count_usable_cores() / 4)};
+  CpuQuota command_quota_{1};
   /// Last, so that its threads end before the other members do.
   HttpsServer server_;
 };

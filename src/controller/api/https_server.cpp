@@ -97,7 +97,7 @@ HttpsServer::HttpsServer(const ApiConfig& config, const httplib::Headers& header
                          Handler check_large_request, const Handler& handle_request)
     : tls_identity_(config),
       check_large_request_(std::move(check_large_request)),
-      quota_(std::max<unsigned>(1, count_usable_cores() / 4)) {
+      quota_(std::max<unsigned>(1, count_usable_cores() / 8)) {
   // OpenSSL writes without MSG_NOSIGNAL, so a closed connection would end the process.
   std::signal(SIGPIPE, SIG_IGN);
   raise_descriptor_limit();

@@ -41,6 +41,7 @@ class HttpsServer : private httplib::Server {
 
   TlsIdentity tls_identity_;
   Handler check_large_request_;
+  /// For handshakes and headers. A handler moves its thread to another quota for any longer work.
   CpuQuota quota_;
   std::mutex connections_mutex_;
   std::set<TlsConnection*> connections_;

@@ -80,8 +80,12 @@ bool NetworkModel::is_lost(const Path& path, Duration time, double loss_fraction
 }
 
 double NetworkModel::get_link_rate_mbit_s(std::uint32_t node_number) const {
-  return node_number < config_.plan.controller_count ? config_.settings.controller_link_mbit_s
-                                                     : config_.settings.substation_link_mbit_s;
+  if (node_number < config_.plan.controller_count) {
+    return config_.settings.controller_link_mbit_s;
+  }
+  return node_number < config_.plan.controller_count + config_.plan.detector_count
+             ? config_.settings.get_detector_link_mbit_s()
+             : config_.settings.substation_link_mbit_s;
 }
 
 std::optional<Duration> NetworkModel::find_lowest_delay(NodeId source, NodeId destination) const {

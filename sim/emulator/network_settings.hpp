@@ -16,15 +16,21 @@ struct NetworkSettings {
   double duplicate_percent = 0;
   /// If false, datagrams for a group are dropped.
   bool multicast = true;
-  /// The access link of each substation and of each detector.
   double substation_link_mbit_s = 10;
   double controller_link_mbit_s = 1000;
   /// The share of the pairs of nodes whose delay is the least or the greatest, on both planes.
   double extreme_delay_percent = 0;
+  /// 0 stands for substation_link_mbit_s.
+  double detector_link_mbit_s = 0;
+
+  double get_detector_link_mbit_s() const {
+    return detector_link_mbit_s > 0 ? detector_link_mbit_s : substation_link_mbit_s;
+  }
 
   bool operator==(const NetworkSettings&) const = default;
   RAS_FIELDS(min_delay_ms, max_delay_ms, jitter_ms, loss_percent, loss_burst_ms, duplicate_percent,
-             multicast, substation_link_mbit_s, controller_link_mbit_s, extreme_delay_percent)
+             multicast, substation_link_mbit_s, controller_link_mbit_s, extreme_delay_percent,
+             detector_link_mbit_s)
 };
 
 }  // namespace ras::sim

@@ -13,6 +13,7 @@ json describe_network(const NetworkSettings& network) {
           {"duplicate_percent", network.duplicate_percent},
           {"multicast", network.multicast},
           {"substation_link_mbit_s", network.substation_link_mbit_s},
+          {"detector_link_mbit_s", network.get_detector_link_mbit_s()},
           {"controller_link_mbit_s", network.controller_link_mbit_s}};
 }
 

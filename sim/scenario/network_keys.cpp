@@ -19,6 +19,7 @@ constexpr auto number_keys = std::to_array<NumberKey>({
     {"loss_burst_ms", &NetworkSettings::loss_burst_ms, 0, max_delay_ms},
     {"duplicate_percent", &NetworkSettings::duplicate_percent, 0, 100},
     {"substation_link_mbit_s", &NetworkSettings::substation_link_mbit_s, 0.001, 1e6},
+    {"detector_link_mbit_s", &NetworkSettings::detector_link_mbit_s, 0.001, 1e6},
     {"controller_link_mbit_s", &NetworkSettings::controller_link_mbit_s, 0.001, 1e6},
 });
 

@@ -258,7 +258,7 @@ std::optional<double> Scenario::find_unicast_rate_mbit_s() const {
   NetworkSettings settings = network;
   const auto observe_settings = [&] {
     if (!settings.multicast) {
-      const double rate = settings.substation_link_mbit_s;
+      const double rate = settings.get_detector_link_mbit_s();
       lowest_rate = std::min(rate, lowest_rate.value_or(rate));
     }
   };

@@ -50,7 +50,7 @@ struct Scenario {
 
   /// False if the network lacks multicast at any time: nodes cannot change mode while they run.
   bool has_multicast_throughout() const;
-  /// The lowest substation_link_mbit_s while the network lacks multicast; nullopt if it never does.
+  /// A detector's lowest link rate while the network lacks multicast; nullopt if it never does.
   std::optional<double> find_unicast_rate_mbit_s() const;
 };
 

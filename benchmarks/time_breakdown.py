@@ -170,6 +170,12 @@ def print_event_phases(directory: Path) -> None:
         print(f"\nThe median event's last trip took {statistics.median(last) / 1000:.1f} ms.")
 
 
+def print_link_use(directory: Path) -> None:
+    print("\n| a node's link, in kbit/s on each plane | sent | received |\n" + "| --- " * 3 + "|")
+    for role, use in json.loads((directory / "run.json").read_text()).get("link_use", {}).items():
+        print(f"| {role} | {use['sent_kbit_s']:,.0f} | {use['received_kbit_s']:,.0f} |")
+
+
 def main(directory: Path, command: list[str]) -> int:
     status = 0
     if command:
@@ -184,6 +190,8 @@ def main(directory: Path, command: list[str]) -> int:
     print_table_phases(directory)
     if (directory / "paths.jsonl").exists():
         print_event_phases(directory)
+    if (directory / "run.json").exists():
+        print_link_use(directory)
     return status
 
 

@@ -30,7 +30,8 @@ void ControllerProcess::start_program(DiskContent disk) {
                             }
                           },
                       .sign_statement = [](std::uint8_t /*epoch*/,
-                                           ByteView /*statement*/) { return Signature{}; }},
+                                           ByteView /*statement*/) { return Signature{}; },
+                      .unicast_rate_mbit_s = world_.scenario.find_unicast_rate_mbit_s()},
       disk_, clocks.monotonic, clocks.wall);
   // The signatures are exchanged, awaited and counted, but not computed.
   controller_->set_provisioning({1, {{.epoch = 1, .scheme = KeyScheme::individual}}}, 0);

@@ -24,6 +24,9 @@ void FieldProcess::start_program(DiskContent disk) {
         world_.substation_units[id_.index]);
   }
   node_->defer_table_decoding();
+  if (!world_.scenario.has_multicast_throughout()) {
+    node_->disable_multicast();
+  }
 }
 
 void FieldProcess::stop_program() {

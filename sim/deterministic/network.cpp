@@ -57,7 +57,7 @@ void Network::record_message(const ReceivedMessage& message) {
 void Network::send_message(NodeId sender, OutgoingMessage message) {
   SentMessage sent{world_.get_time(),
                    std::make_shared<const ReceivedMessage>(sender, std::move(message.message)),
-                   message.destination, message.planes};
+                   message.destination, message.planes, std::move(message.recipients)};
   record_message(*sent.message);
   if (observe_message) {
     observe_message(*sent.message);
@@ -73,7 +73,10 @@ void Network::transmit_message(const SentMessage& sent) {
   const bool needs_both_copies = delivers_slower_copies_ ||
                                  std::holds_alternative<EventNotice>(sent.message->message) ||
                                  std::holds_alternative<Heartbeat>(sent.message->message);
-  for (const std::uint32_t destination : members_[sent.destination]) {
+  std::vector<std::uint32_t> listed(sent.recipients.size());
+  std::ranges::transform(sent.recipients, listed.begin(),
+                         [&](NodeId node) { return world_.plan.get_node_number(node); });
+  for (const std::uint32_t destination : listed.empty() ? members_[sent.destination] : listed) {
     const std::size_t fast_plane =
         model_.get_delay({source, destination, 1}) < model_.get_delay({source, destination, 0}) ? 1
                                                                                                 : 0;

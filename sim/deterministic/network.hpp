@@ -35,6 +35,7 @@ class Network {
     SharedMessage message;
     Destination destination;
     Planes planes = Planes::both;
+    std::vector<NodeId> recipients;
   };
 
   struct Delivery {

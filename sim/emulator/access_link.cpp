@@ -51,6 +51,7 @@ std::optional<LinkTime> AccessLink::transmit(TrafficClass traffic_class, LinkTim
   if (backlog > queue_time && backlog > get_transmission_time(queue_size_bytes, rate_mbit_s)) {
     return std::nullopt;
   }
+  byte_counts_[class_index].fetch_add(payload_size + header_size, std::memory_order_relaxed);
   const LinkTime work = get_transmission_time(payload_size, rate_mbit_s);
   const LinkTime earliest_start = arrival + get_blocking_time(class_index, arrival);
   last_transmission_time_[class_index].store(work, std::memory_order_relaxed);

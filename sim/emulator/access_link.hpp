@@ -29,6 +29,10 @@ class alignas(64) AccessLink {
   /// Returns when the packet's last bit leaves the link, or nullopt if its queue is full.
   std::optional<LinkTime> transmit(TrafficClass traffic_class, LinkTime arrival,
                                    std::size_t payload_size, double rate_mbit_s);
+  /// What transmit has accepted, with the headers.
+  std::uint64_t get_byte_count(TrafficClass traffic_class) const {
+    return byte_counts_[static_cast<std::size_t>(traffic_class)].load(std::memory_order_relaxed);
+  }
 
  private:
   /// What remains at the time of a lower class's packet in transmission.
@@ -39,6 +43,7 @@ class alignas(64) AccessLink {
   /// For each class, when the link will have sent that class and all higher ones.
   std::array<std::atomic<LinkTime>, traffic_class_count> busy_until_{};
   std::array<std::atomic<LinkTime>, traffic_class_count> last_transmission_time_{};
+  std::array<std::atomic<std::uint64_t>, traffic_class_count> byte_counts_{};
 };
 
 /// The links of one direction, indexed by node number and then by plane.

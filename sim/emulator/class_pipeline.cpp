@@ -23,6 +23,7 @@ ClassPipeline::ClassPipeline(SharedNetwork& network, const ClassPolicy& policy)
   const UdpOptions options{.receive_buffer_bytes = 64 << 20,
                            .has_timestamps = true,
                            .has_destination_address = true,
+                           .has_receive_offload = policy.traffic_class == TrafficClass::telemetry,
                            .is_shared = true,
                            .interface = "lo"};
   for (std::size_t index = 0; index < policy.ingress_count; ++index) {
@@ -47,7 +48,9 @@ void ClassPipeline::run_ingress(Ingress& ingress) {
   if (!policy_.is_batched() && !network_.config.settings.multicast) {
     pin_to_spare_core();
   }
-  ReceiveBatch batch(ingress_batch_size);
+  ReceiveBatch batch(ingress_batch_size, policy_.traffic_class == TrafficClass::telemetry
+                                             ? max_udp_payload_size
+                                             : ReceiveBatch::default_buffer_size);
   SharedNetwork::ModelCache cache;
   Packets packets;
   ingress.loop.watch(ingress.socket.get_descriptor(), 0, [&] {
@@ -105,8 +108,20 @@ std::shared_ptr<const Packet> ClassPipeline::admit_datagram(
 }
 
 void ClassPipeline::submit_to_shards(const Packets& packets) {
-  for (Shard& shard : shards_) {
-    shard.submit(packets);
+  const AddressPlan& plan = network_.config.plan;
+  thread_local std::vector<Packets> shares;
+  shares.resize(shards_.size());
+  for (const auto& packet : packets) {
+    if (packet->destination.kind == Destination::Kind::node) {
+      const std::uint32_t number = plan.get_node_number(packet->destination.node);
+      shares[policy_.get_shard_index(plan, number, packet->plane)].push_back(packet);
+    } else {
+      std::ranges::for_each(shares, [&](Packets& share) { share.push_back(packet); });
+    }
+  }
+  for (std::size_t index = 0; index < shards_.size(); ++index) {
+    shards_[index].submit(shares[index]);
+    shares[index].clear();
   }
 }
 
@@ -165,6 +180,15 @@ ClassStatistics ClassPipeline::get_statistics() const {
   statistics.overload_drop_count += overflow_count + repeats.overload_drop_count;
   statistics.repeat_lateness_p99 = repeats.lateness_p99;
   statistics.repeat_lateness_max = repeats.lateness_max;
+  for (std::uint32_t number = 0; number < network_.uplinks.size(); ++number) {
+    const auto role = static_cast<std::size_t>(network_.config.plan.get_node(number).role);
+    for (std::size_t plane = 0; plane < plane_count; ++plane) {
+      statistics.sent_byte_counts.at(role) +=
+          network_.uplinks[number][plane].get_byte_count(policy_.traffic_class);
+      statistics.received_byte_counts.at(role) +=
+          network_.downlinks[number][plane].get_byte_count(policy_.traffic_class);
+    }
+  }
   return statistics;
 }
 

@@ -32,8 +32,10 @@ ClassPolicy choose_policy(TrafficClass traffic_class, std::size_t core_count) {
             .pinned_shard_count = field_core_count};
   }
   // Every detector receives every fragment of a table, and waking it from another core is costly.
+  // Without multicast, each of those copies also passes through the ingress.
   if (traffic_class == TrafficClass::control) {
     return {.traffic_class = traffic_class,
+            .ingress_count = scale_threads(8, 4),
             .shard_count = field_core_count + 1,
             .batch_period = 1ms,
             .ingress_priority = control_network_priority,

@@ -92,12 +92,15 @@ void DeliveryQueue::add_copy(const std::shared_ptr<const Packet>& packet,
       return;
     }
     Delivery delivery{.due = arrival + link_time, .destination = destination, .packet = packet};
-    if (keys && is_path_probe(packet->payload)) {
+    const auto probe_type = keys ? find_probe_type(packet->payload) : std::nullopt;
+    if (probe_type == ProbeType::plain) {
       // A wake-up of each node for each probe would take a quarter of a 32-core host at 2,400
       // substations. The batch bypasses the link, on which the probes would not be adjacent.
       delivery.due = get_probe_delivery_time(*packet, destination, arrival);
       delivery.has_crossed_link = true;
       delivery.kind = CopyKind::repeat;
+    } else if (probe_type) {
+      delivery.kind = CopyKind::secondary;
     } else if (keys) {
       delivery.kind = classify_delivery(delivery, *keys);
     }

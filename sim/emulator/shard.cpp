@@ -76,12 +76,6 @@ Shard::~Shard() {
 }
 
 std::span<const std::uint32_t> Shard::find_members(const Packet& packet) const {
-  // Without multicast, nearly every packet is for one node of another shard.
-  if (packet.destination.kind == Destination::Kind::node &&
-      policy_.get_shard_index(plan_, plan_.get_node_number(packet.destination.node),
-                              packet.plane) != index_) {
-    return {};
-  }
   const auto found = members_[packet.plane].find(packet.destination);
   return found == members_[packet.plane].end() ? std::span<const std::uint32_t>() : found->second;
 }

@@ -34,9 +34,14 @@ struct ClassStatistics {
   /// Deliveries of a batched class that are not due yet. A shard that is behind reports none.
   std::uint64_t in_flight_count = 0;
 
+  /// By Role: what has crossed the access links of this host's nodes, on both planes.
+  std::array<std::uint64_t, 3> sent_byte_counts{};
+  std::array<std::uint64_t, 3> received_byte_counts{};
+
   RAS_FIELDS(received_count, delivered_count, lost_count, partitioned_count, link_queue_drop_count,
              unroutable_count, overload_drop_count, lateness_p50, lateness_p99, lateness_max,
-             repeat_lateness_p99, repeat_lateness_max, in_flight_count)
+             repeat_lateness_p99, repeat_lateness_max, in_flight_count, sent_byte_counts,
+             received_byte_counts)
 };
 
 /// Indexed by TrafficClass.

@@ -47,8 +47,7 @@ LoadMeter::LoadMeter(Cluster& cluster)
     : cluster_(cluster),
       start_time_(read_wall_clock()),
       initial_sent_count_(cluster.get_equipment().count_sent_messages()),
-      initial_telemetry_(
-          get_class(cluster.get_emulator().get_statistics(), TrafficClass::telemetry)),
+      initial_statistics_(cluster.get_emulator().get_statistics()),
       rate_changed_at_(start_time_),
       telemetry_per_s_(cluster.get_deployment().get_scenario().telemetry_per_s) {}
 
@@ -90,10 +89,11 @@ std::vector<std::string> LoadMeter::find_shortfalls(const ClassStatistics& telem
         is_retired(cluster_.get_deployment().get_grid(), node) ||
         cluster_.get_availability().is_up_throughout(node, start_time_, rate_changed_at_);
   }
+  const ClassStatistics& initial = get_class(initial_statistics_, TrafficClass::telemetry);
   const double carried_count =
-      (count_modelled(telemetry) - count_modelled(initial_telemetry_)) / plan.controller_count;
+      (count_modelled(telemetry) - count_modelled(initial)) / plan.controller_count;
   const auto dropped_count =
-      static_cast<double>(telemetry.overload_drop_count - initial_telemetry_.overload_drop_count);
+      static_cast<double>(telemetry.overload_drop_count - initial.overload_drop_count);
   // What a stopped substation would have forwarded is not known.
   check_share(
       "the emulator carried", carried_count,
@@ -101,11 +101,33 @@ std::vector<std::string> LoadMeter::find_shortfalls(const ClassStatistics& telem
   return shortfalls;
 }
 
+LinkUse LoadMeter::compute_link_use(Role role, const EmulatorStatistics& statistics) const {
+  const auto link_count =
+      static_cast<double>(plane_count * cluster_.get_deployment().count_local_nodes(role));
+  const double kbit_s_per_byte =
+      8e-3 / std::max(link_count, 1.0) / to_seconds(rate_changed_at_ - start_time_);
+  const auto index = static_cast<std::size_t>(role);
+  LinkUse use;
+  for (std::size_t class_index = 0; class_index < traffic_class_count; ++class_index) {
+    const ClassStatistics& last = statistics.at(class_index);
+    const ClassStatistics& first = initial_statistics_.at(class_index);
+    use.sent_kbit_s += kbit_s_per_byte * static_cast<double>(last.sent_byte_counts.at(index) -
+                                                             first.sent_byte_counts.at(index));
+    use.received_kbit_s +=
+        kbit_s_per_byte * static_cast<double>(last.received_byte_counts.at(index) -
+                                              first.received_byte_counts.at(index));
+  }
+  return use;
+}
+
 LoadReport LoadMeter::make_report() {
   collect_samples();
   set_telemetry_rate(telemetry_per_s_);
   LoadReport report{.emulator = cluster_.get_emulator().get_statistics()};
   report.shortfalls = find_shortfalls(get_class(report.emulator, TrafficClass::telemetry));
+  for (const Role role : {Role::controller, Role::detector, Role::substation}) {
+    report.link_use[role] = compute_link_use(role, report.emulator);
+  }
 
   std::vector<double> means;
   means.reserve(received_rates_.size());

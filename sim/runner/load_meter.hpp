@@ -4,6 +4,12 @@
 
 namespace ras::sim {
 
+/// The mean of a role's nodes on this host, on one plane.
+struct LinkUse {
+  double sent_kbit_s = 0;
+  double received_kbit_s = 0;
+};
+
 struct LoadReport {
   /// The mean rate of the controller that received least, over the seconds in which it ran.
   double telemetry_received_per_s = 0;
@@ -13,6 +19,7 @@ struct LoadReport {
   /// its deadline.
   std::optional<std::string> lateness;
   EmulatorStatistics emulator{};
+  std::map<Role, LinkUse> link_use;
 };
 
 /// A sentence for LoadReport::shortfalls if actual is over 5% below expected. The subject says who
@@ -39,11 +46,12 @@ class LoadMeter {
   };
 
   std::vector<std::string> find_shortfalls(const ClassStatistics& telemetry) const;
+  LinkUse compute_link_use(Role role, const EmulatorStatistics& statistics) const;
 
   Cluster& cluster_;
   const TimePoint start_time_;
   const std::uint64_t initial_sent_count_;
-  const ClassStatistics initial_telemetry_;
+  const EmulatorStatistics initial_statistics_;
   TimePoint rate_changed_at_;
   double telemetry_per_s_ = 0;
   /// The messages that were due until rate_changed_at_.

@@ -54,6 +54,13 @@ json describe_run(const Scenario& scenario, const LoadReport& load) {
   if (load.lateness) {
     faults.push_back(*load.lateness);
   }
+  constexpr std::array role_keys = {"controller", "detector", "substation"};
+  json link_use = json::object();
+  for (const auto& [role, use] : load.link_use) {
+    link_use[role_keys.at(static_cast<std::size_t>(role))] = {
+        {"sent_kbit_s", std::round(use.sent_kbit_s)},
+        {"received_kbit_s", std::round(use.received_kbit_s)}};
+  }
   const auto& [protection, control, telemetry] = load.emulator;
   return {{"scenario", scenario.path.stem().string()},
           {"seed", scenario.seed},
@@ -62,6 +69,7 @@ json describe_run(const Scenario& scenario, const LoadReport& load) {
           {"timing", describe_timing(scenario.timing)},
           {"expect", scenario.expectations},
           {"telemetry_received_per_s", load.telemetry_received_per_s},
+          {"link_use", link_use},
           {"test_bed_faults", faults},
           {"emulator",
            {{"protection", describe_traffic(protection)},

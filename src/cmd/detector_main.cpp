@@ -12,13 +12,9 @@ std::unique_ptr<FieldNode> create_detector(const NodeConfig& config,
   // scheme.toml can omit the count.
   layout.substation_count = count_peers(config.wan, Role::substation);
   const Bytes journal = read_stored_file(config.data_directory, StoredFile::journal);
-  auto detector = std::make_unique<Detector>(config.node, std::move(layout),
-                                             list_monitored_elements(config.station_lan),
-                                             provisioned_default.id, read_clocks(), journal);
-  if (!config.wan.multicast) {
-    detector->disable_multicast();
-  }
-  return detector;
+  return std::make_unique<Detector>(config.node, std::move(layout),
+                                    list_monitored_elements(config.station_lan),
+                                    provisioned_default.id, read_clocks(), journal);
 }
 
 }  // namespace

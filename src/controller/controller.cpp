@@ -70,8 +70,9 @@ Controller::Controller(ControllerSetup setup, raft::StoredState stored, Duration
       field_monitor_(context_, wall),
       restorations_(context_, registry_, field_monitor_, opening_reports_, details_cache_),
       endorser_(context_, controller_count_, std::move(setup.sign_statement)),
-      distributor_(context_, registry_, endorser_, std::move(setup.sign_fragments)),
-      rollout_(context_, setup.is_multicast),
+      distributor_(context_, registry_, field_monitor_.get_health(), endorser_,
+                   std::move(setup.sign_fragments), setup.unicast_rate_mbit_s),
+      rollout_(context_, !setup.unicast_rate_mbit_s),
       model_recovery_(context_, std::move(setup.deployed_model)),
       leader_known_at_(monotonic),
       rate_measured_at_(monotonic) {

@@ -51,7 +51,8 @@ struct ControllerSetup {
   FragmentSigner sign_fragments;
   StatementSigner sign_statement;
   RetentionLimits retention;
-  bool is_multicast = true;
+  /// Absent on a network with multicast; otherwise WanConfig::unicast_rate_mbit_s.
+  std::optional<double> unicast_rate_mbit_s;
   /// Null until `rasctl model provision` has written the files.
   std::shared_ptr<const DeployedModel> deployed_model;
   /// Whether initial_settings and provisioned_default can differ at a later start. The first

@@ -43,6 +43,12 @@ class FieldNode {
     confirmations_.cancel_trip(command, actions_.messages);
   }
 
+  /// Call it at the start, on a network without multicast. A detector's notices then have an
+  /// OutgoingMessage::unicast_round.
+  virtual void disable_multicast() { table_receiver_.disable_multicast(); }
+  /// The most feeders that one of this node's contingencies opens, by its newest table.
+  virtual std::optional<std::size_t> find_largest_entry_size() const { return std::nullopt; }
+
   /// From this call on, the shell decodes tables: see FieldActions::decodings.
   void defer_table_decoding() { is_decoding_deferred_ = true; }
   void handle_decoded_table(TableDecoding decoding, Duration monotonic);
@@ -110,6 +116,7 @@ class FieldNode {
   void set_default_table(const TableId& table);
   void adopt_event_sources(const TableHeader& local_default);
   void send_telemetry(std::span<const PointSample> samples, bool is_urgent, Duration monotonic);
+  void handle_fragment(const TableFragment& fragment, TimePoint now);
   void send_heartbeat(TimePoint now);
   void answer_time_request(NodeId requester, const TableRequest& request, TimePoint now);
 
@@ -136,7 +143,6 @@ class FieldNode {
   /// Whether an event from before this node's start can be open.
   bool may_lack_open_events(TimePoint now) const;
   void erase_distant_events(TimePoint time);
-  void handle_fragment(const TableFragment& fragment, TimePoint now);
   void handle_time_reply(NodeId sender, const TimeReply& reply, Duration monotonic);
   void send_table_requests(TimePoint now);
   void request_substation_times(TimePoint now);

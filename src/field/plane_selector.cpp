@@ -1,6 +1,7 @@
 #include "field/plane_selector.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace ras {
 namespace {
@@ -13,7 +14,9 @@ constexpr Duration max_plane_gap = 1200ms;
 Planes PlaneSelector::select_planes(std::span<const PointSample> samples, bool is_urgent,
                                     Duration now) {
   // A hashed counter spreads the points over both planes, whatever the period of their messages.
-  const std::size_t plane = (++message_count_ * 2654435761U) >> 31;
+  // Messages that arrive together take one plane, so that one system call can send them.
+  instant_count_ += std::exchange(last_time_, now) != now ? 1 : 0;
+  const std::size_t plane = (instant_count_ * 2654435761U) >> 31;
   const bool needs_both =
       is_urgent || std::ranges::any_of(samples, [&](const PointSample& sample) {
         const auto times = sent_at_.find(sample.point);

@@ -16,7 +16,8 @@ class PlaneSelector {
   Planes select_planes(std::span<const PointSample> samples, bool is_urgent, Duration now);
 
  private:
-  std::uint32_t message_count_ = 0;
+  std::uint32_t instant_count_ = 0;
+  Duration last_time_{};
   /// When each plane last carried the point.
   std::map<PointId, std::array<Duration, 2>> sent_at_;
 };

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "field/table_decoding.hpp"
+#include "scheme/protocol/fragment_relay.hpp"
 #include "scheme/protocol/table_fragments.hpp"
 #include "scheme/protocol/timing.hpp"
 
@@ -97,9 +98,11 @@ std::optional<std::vector<TableFragment>> TableReceiver::add_fragment(const Tabl
   if (zone && fragment.section != 0 && fragment.section != 1 + *zone) {
     return std::nullopt;
   }
-  // A push starts with the zones' sections, and an answer to a discovery with the common one. If
+  // An answer to a discovery is the common section's first fragment, with which no push starts. If
   // every node asked for the rest of a late push, the sources would send it again to each.
-  const Duration min_wait = (fragment.section == 0 ? 0ms : timing::push_pacing) + max_fragment_gap;
+  const bool may_start_push = fragment.section != 0 || (!has_multicast_ && fragment.index != 0);
+  const Duration push_spread = timing::push_pacing + (has_multicast_ ? 0ms : get_relay_delay());
+  const Duration min_wait = (may_start_push ? push_spread : 0ms) + max_fragment_gap;
   Assembly* const assembly =
       find_or_add_assembly(table, std::clamp(table.snapshot_time + get_push_duration(),
                                              now + min_wait, now + get_push_duration()));
@@ -111,7 +114,7 @@ std::optional<std::vector<TableFragment>> TableReceiver::add_fragment(const Tabl
     assembly->request_count = 1;
     end_backoff(*assembly);
   }
-  const bool is_pushed = assembly->request_count == 0 && fragment.section != 0;
+  const bool is_pushed = assembly->request_count == 0 && may_start_push;
   assembly->request_at =
       std::max(assembly->request_at, now + (is_pushed ? max_push_gap : max_fragment_gap));
   if (table.version != default_version &&

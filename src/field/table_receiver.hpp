@@ -21,6 +21,8 @@ class TableReceiver {
   TableReceiver(NodeId self, std::uint32_t controller_count, std::uint32_t detector_count,
                 std::optional<ZoneId> zone, TimePoint now);
 
+  /// From this call on, it expects a push to arrive through forwarders, in any order.
+  void disable_multicast() { has_multicast_ = false; }
   /// Returns the table's fragments in section order when this one completes it.
   std::optional<std::vector<TableFragment>> add_fragment(const TableFragment& fragment,
                                                          TimePoint now);
@@ -91,6 +93,7 @@ class TableReceiver {
   std::uint32_t discovery_count_ = 0;
   std::uint32_t source_index_;
   bool has_source_answered_ = true;
+  bool has_multicast_ = true;
   std::optional<std::uint32_t> answering_controller_;
   std::uint32_t jitter_state_;
 };

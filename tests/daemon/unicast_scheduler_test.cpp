@@ -21,6 +21,8 @@ constexpr std::uint32_t target_count = 40;
 constexpr std::uint32_t likely_target_count = 20;
 /// With 28 bytes of headers, a copy takes 1 ms at 1 Mbit/s.
 constexpr std::size_t datagram_size = 97;
+/// With its MAC, half of that.
+constexpr std::size_t path_content_size = 18;
 constexpr Duration start = 100s;
 
 struct SentCopy {
@@ -34,6 +36,7 @@ struct Sender {
   NodeConfig config;
   UnicastScheduler scheduler{config};
   Duration now = start;
+  std::vector<PathState> paths;
 
   explicit Sender(std::uint32_t index)
       : config{{Role::detector, index}, {controller_count, detector_count}} {
@@ -52,16 +55,16 @@ struct Sender {
     const UnicastTargets targets{make_sequence(target_count),
                                  make_sequence(target_count + likely_target_count)};
     scheduler.add_round({index, is_for_all_nodes, targets}, Planes::both,
-                        Bytes(datagram_size, content), now);
+                        {Bytes(datagram_size, content), Bytes(path_content_size, content)}, paths,
+                        now, now);
   }
 
   /// Advances the time until the plane has sent max_count copies, or has none left.
   std::vector<SentCopy> send_copies(std::size_t plane, std::size_t max_count = SIZE_MAX) {
     std::vector<SentCopy> copies;
     for (const Duration end = now + 1s; now < end && copies.size() < max_count; now += 100us) {
-      const auto batch = scheduler.take_batch(plane, now);
-      for (const NodeId node : batch.nodes) {
-        copies.push_back({now, node, batch.datagram->front()});
+      for (const UnicastScheduler::Copy& copy : scheduler.take_batch(plane, now)) {
+        copies.push_back({now, copy.node, copy.notice->signed_datagram.front()});
       }
     }
     return copies;
@@ -129,10 +132,18 @@ TEST(UnicastScheduler, ARoundThatIsNotForAllNodesSkipsTheUnlikelyOnes) {
   EXPECT_THAT(sender.send_copies(0), SizeIs(controller_count + target_count + likely_target_count));
 }
 
+TEST(UnicastScheduler, TheSubstationOfAUnitIsATarget) {
+  Sender sender(0);
+  sender.scheduler.add_round({1, false, UnicastTargets{.unit_substations = {77}}}, Planes::a,
+                             {Bytes(datagram_size)}, {}, start, start);
+  EXPECT_EQ(sender.send_copies(0).back().node, (NodeId{Role::substation, 77}));
+}
+
 TEST(UnicastScheduler, EverySubstationIsATargetIfTheTargetsAreUnknown) {
   Sender sender(0);
-  sender.scheduler.add_round({1, false, std::nullopt}, Planes::a, Bytes(datagram_size), start);
-  EXPECT_FALSE(sender.scheduler.take_batch(1, start).datagram);
+  sender.scheduler.add_round({1, false, std::nullopt}, Planes::a, {Bytes(datagram_size)}, {}, start,
+                             start);
+  EXPECT_THAT(sender.scheduler.take_batch(1, start), SizeIs(0));
   EXPECT_THAT(sender.send_copies(0), SizeIs(controller_count + substation_count));
   EXPECT_EQ(sender.scheduler.get_deadline(), Duration::max());
 }
@@ -142,6 +153,49 @@ TEST(UnicastScheduler, DropsTheCopiesOfAnExpiredEvent) {
   sender.config.wan.unicast_rate_mbit_s = 0.1;
   sender.add_round(0, true);
   EXPECT_THAT(sender.send_copies(0), SizeIs(41));
+}
+
+// 40 targets and their 20 likely ones take 60 ms, so only a sender that knows the delays is in
+// time.
+TEST(UnicastScheduler, OneLinkReachesEveryTargetInTimeFarthestFirst) {
+  Sender sender(0);
+  const auto get_delay = [](std::uint32_t index) { return 5ms + 75ms * (index * 17 % 40) / 40; };
+  const auto count_late_targets = [&] {
+    const Duration detected_at = sender.now;
+    sender.add_round(0, false);
+    return std::ranges::count_if(sender.send_copies(0), [&](const SentCopy& copy) {
+      return copy.node.role == Role::substation && copy.node.index < target_count &&
+             copy.time + get_delay(copy.node.index) > detected_at + 97ms;
+    });
+  };
+  EXPECT_GE(count_late_targets(), 5);
+  for (std::uint32_t index = 0; index < substation_count; ++index) {
+    sender.paths.push_back({{get_delay(index)}});
+  }
+  EXPECT_LE(count_late_targets(), 1);
+}
+
+TEST(UnicastScheduler, ACopyThatCannotBeInTimeYieldsToThoseThatCan) {
+  Sender sender(0);
+  sender.paths.assign(target_count, {{80ms}});
+  sender.paths.resize(target_count + likely_target_count, {{5ms}});
+  sender.add_round(0, false);
+  const auto copies = sender.send_copies(0);
+  ASSERT_THAT(copies, SizeIs(controller_count + target_count + likely_target_count));
+  // The far targets start, but after 16 ms each would be late. Without that rule all 40 would
+  // follow.
+  const auto near_copy = std::ranges::find_if(
+      copies, [](const SentCopy& copy) { return copy.node.index >= target_count; });
+  EXPECT_GT(near_copy->time, start + 15ms);
+  EXPECT_LT(near_copy->time, start + 18ms);
+}
+
+TEST(UnicastScheduler, ACopyWithAPathKeyTakesLessOfTheLink) {
+  Sender sender(0);
+  sender.paths.assign(substation_count, {.has_path_key = true});
+  sender.add_round(0, false);
+  EXPECT_LE(sender.send_copies(0).back().time - start,
+            1ms * controller_count + 500us * (target_count + likely_target_count));
 }
 
 // At 1 Mbit/s, 40 targets take as long as 400 at 10 Mbit/s. A path of 80 ms leaves 20 ms for the

@@ -173,7 +173,7 @@ TEST(DeliveryQueue, DeliversEveryPathProbeInFewBatches) {
   const auto model = std::make_shared<NetworkModel>(make_model({.loss_percent = 0}));
   QueueFixture fixture;
   for (std::uint8_t probing_detector = 0; probing_detector < 100; ++probing_detector) {
-    const PathProbe probe{0, probe_format_version, 0, 0, probing_detector};
+    const PathProbe probe{0, static_cast<std::uint8_t>(ProbeType::plain), 0, 0, probing_detector};
     fixture.queue.add(share_packet({1, 0, {}, start + probing_detector * 1ms, probe, model}),
                       std::array{3U});
   }

@@ -72,6 +72,62 @@ TEST_F(SignedReports, EarlierEventWithItsOwnSitesSignatureIsShedFor) {
               Contains(first_event_trip));
 }
 
+class PathNotices : public SignedReports {
+ protected:
+  Bytes seal_for(std::uint32_t substation, NodeId sender, const EventNotice& sent) const {
+    Authenticator authenticator = make_node(sender, masters);
+    const Bytes content = authenticator.encode_path_notice(sent);
+    Bytes datagram;
+    EXPECT_FALSE(authenticator.seal_path_notice(substation, content, datagram));
+    EXPECT_TRUE(authenticator.derive_path_key(substation));
+    EXPECT_TRUE(authenticator.seal_path_notice(substation, content, datagram));
+    return datagram;
+  }
+
+  std::vector<std::string> deliver_bytes(ByteView datagram) {
+    if (!receiver.open(datagram, received)) {
+      node->handle_message(received, now);
+    }
+    return take_commands();
+  }
+
+  const std::uint32_t own_index = node->get_id().index;
+  Authenticator receiver = make_node(node->get_id(), masters);
+  const EventNotice notice{attribute_record(make_event(0, 5), detector_a)};
+};
+
+TEST_F(PathNotices, TripsAndIs48BytesShorterThanASignedOne) {
+  const Bytes datagram = seal_for(own_index, detector_a, notice);
+  EXPECT_EQ(datagram.size() + 48, seal_as(detector_a, notice).size());
+  EXPECT_THAT(deliver_bytes(datagram), Contains(first_event_trip));
+}
+
+TEST_F(PathNotices, IsValidOnlyUnalteredAndAtItsOwnSubstation) {
+  EXPECT_THAT(deliver_bytes(seal_for(1 - own_index, detector_a, notice)), IsEmpty());
+  const Bytes datagram = seal_for(own_index, detector_a, notice);
+  for (const NodeId other : {individual_keys::get_controller(0), other_detector}) {
+    EXPECT_FALSE(individual_keys::is_opened(make_node(other, masters), datagram));
+  }
+  for (std::size_t bit = 0; bit < 8 * datagram.size(); ++bit) {
+    Bytes altered = datagram;
+    altered[bit / 8] ^= 1U << bit % 8;
+    EXPECT_TRUE(receiver.open(altered, received)) << bit;
+  }
+}
+
+TEST_F(PathNotices, AnotherSitesEventStillNeedsItsSignature) {
+  const EventRecord own = attribute_record(make_event(2, 5), other_detector);
+  const EventRecord earlier = make_event(0, 5, 1ms);
+  for (const EventNotice& forged :
+       {EventNotice{own, {attribute_record(earlier, detector_a)}}, notice}) {
+    EXPECT_THAT(deliver_bytes(seal_for(own_index, other_detector, forged)),
+                Not(Contains(first_event_trip)));
+  }
+  EXPECT_THAT(
+      deliver_bytes(seal_for(own_index, other_detector, {own, {sign_record(earlier, detector_a)}})),
+      Contains(first_event_trip));
+}
+
 TEST_F(SignedReports, UnsignedEarlierEventIsShedForUntilTheSharedEpochIsRetired) {
   masters.push_back(make_master(0, KeyScheme::shared));
   EXPECT_THAT(deliver_earlier_event(make_event(0, 5, 1ms)), Contains(first_event_trip));

@@ -231,8 +231,7 @@ void ControllerDaemon::execute_output(ControllerOutput output, Duration monotoni
   }
   for (const OutgoingMessage& outgoing : output.messages) {
     authenticator_.seal(outgoing.destination, outgoing.message, datagram_);
-    wan_.send(get_traffic_class(outgoing.message), outgoing.destination, outgoing.planes,
-              datagram_);
+    wan_.send_message(outgoing, datagram_);
   }
   controller_.set_send_failure_count(wan_.get_send_failure_count());
   for (Computation& computation : output.computations) {

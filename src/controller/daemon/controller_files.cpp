@@ -52,7 +52,9 @@ ControllerSetup load_controller_setup(const ControllerConfig& config) {
           load_settings_file(*model, make_default_settings(*model), config.initial_settings_path),
       .provisioned_default = std::make_shared<const StoredTable>(
           load_provisioned_default(*model, config.node.default_table_path)),
-      .is_multicast = config.node.wan.multicast,
+      .unicast_rate_mbit_s = config.node.wan.multicast
+                                 ? std::nullopt
+                                 : std::optional(config.node.wan.unicast_rate_mbit_s),
       .deployed_model =
           std::filesystem::exists(deployed_path)
               ? std::make_shared<const DeployedModel>(load_deployed_model(deployed_path))

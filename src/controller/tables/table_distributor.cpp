@@ -2,8 +2,10 @@
 
 #include <ranges>
 
+#include "controller/tables/unicast_push.hpp"
 #include "controller/ticks.hpp"
 #include "scheme/protocol/certificates.hpp"
+#include "scheme/protocol/fragment_relay.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
@@ -11,6 +13,9 @@ namespace {
 
 /// A late tick sends the fragments of at most this many, which a detector's link can queue.
 constexpr std::int64_t max_joined_tick_count = 10;
+
+/// Half of a 1 Gbit/s link on each plane, and about half of the main thread.
+constexpr std::size_t max_datagrams_per_tick = 600;
 
 constexpr std::size_t max_unserved_table_count = 8;
 
@@ -20,6 +25,28 @@ constexpr Duration max_push_duration = 2 * timing::push_pacing;
 /// For how long after its start a push yields to events.
 Duration get_max_push_wait() {
   return timing::push_pacing + timing::trip_deadline;
+}
+
+/// On both planes together.
+std::size_t count_datagrams(const OutgoingMessage& message) {
+  return message.recipients.empty() ? plane_count : message.recipients.size();
+}
+
+/// The common section goes last and in one burst, so that it wakes each substation only once.
+std::deque<OutgoingMessage> plan_multicast_push(std::span<const TableFragment> fragments) {
+  std::deque<OutgoingMessage> messages;
+  for (const TableFragment& fragment : fragments) {
+    if (fragment.section != 0) {
+      messages.push_back({Destination::to_zone(fragment.section - 1), fragment});
+      messages.push_back({Destination::to_detectors(), fragment});
+    }
+  }
+  for (const TableFragment& fragment : fragments) {
+    if (fragment.section == 0) {
+      messages.push_back({Destination::to_everyone(), fragment});
+    }
+  }
+  return messages;
 }
 
 }  // namespace
@@ -39,7 +66,7 @@ std::optional<VersionPushed> TableDistributor::advance(TimePoint now) {
   if (context_.consensus.is_ready_leader && newest && served_.contains(newest->image.id) &&
       pushed_ != std::pair(context_.consensus.term, newest->image.id) &&
       now < newest->image.id.snapshot_time + timing::table_life) {
-    start_push(*newest);
+    start_push(*newest, now);
     push_started_at_ = now;
   }
   // A fragment wakes every substation, so it waits until their trips are past the deadline. A storm
@@ -52,7 +79,8 @@ std::optional<VersionPushed> TableDistributor::advance(TimePoint now) {
   const Duration elapsed = now - std::max(previous_tick_at, push_started_at_);
   const auto tick_count = static_cast<std::size_t>(std::clamp<std::int64_t>(
       (elapsed + ticks::fast / 2) / ticks::fast, 1, max_joined_tick_count));
-  for (std::size_t count = 0; count < tick_count * messages_per_tick_ && !queue_.empty(); ++count) {
+  for (std::size_t count = 0; count < tick_count * datagrams_per_tick_ && !queue_.empty();) {
+    count += count_datagrams(queue_.front());
     context_.outbox.messages.push_back(std::move(queue_.front()));
     queue_.pop_front();
   }
@@ -128,31 +156,30 @@ bool TableDistributor::serve_table(const TableImage& image, TimePoint now) {
   return true;
 }
 
-void TableDistributor::start_push(const StoredTable& table) {
+void TableDistributor::start_push(const StoredTable& table, TimePoint now) {
   pushed_ = {context_.consensus.term, table.image.id};
   unannounced_ = {table.image.id.version, table.image.header.activation_time};
-  queue_.clear();
   const std::vector<TableFragment>& fragments = *server_.find_fragments(table.image.id);
-  // The common section goes last and in one burst, so that it wakes each substation only once.
-  for (const TableFragment& fragment : fragments) {
-    if (fragment.section != 0) {
-      queue_.push_back({Destination::to_zone(fragment.section - 1), fragment});
-      queue_.push_back({Destination::to_detectors(), fragment});
-    }
-  }
-  for (const TableFragment& fragment : fragments) {
-    if (fragment.section == 0) {
-      queue_.push_back({Destination::to_everyone(), fragment});
-    }
+  queue_ =
+      unicast_rate_mbit_s_
+          ? plan_unicast_push(fragments,
+                              make_push_topology(context_.model, health_, table.image.header, now),
+                              *unicast_rate_mbit_s_)
+          : plan_multicast_push(fragments);
+  std::size_t datagram_count = 0;
+  for (const OutgoingMessage& message : queue_) {
+    datagram_count += count_datagrams(message);
   }
   constexpr std::size_t tick_count = timing::push_pacing / ticks::fast;
-  messages_per_tick_ = (queue_.size() + tick_count - 1) / tick_count;
+  datagrams_per_tick_ =
+      std::min((datagram_count + tick_count - 1) / tick_count, max_datagrams_per_tick);
 }
 
 bool TableDistributor::is_push_in_progress(TimePoint now) const {
   const Duration elapsed = std::chrono::abs(now - newest_served_at_);
-  return !queue_.empty() || elapsed < max_push_duration ||
-         (elapsed < max_push_duration + get_max_push_wait() &&
+  const Duration duration = max_push_duration + (unicast_rate_mbit_s_ ? get_relay_delay() : 0ms);
+  return !queue_.empty() || elapsed < duration ||
+         (elapsed < duration + get_max_push_wait() &&
           registry_.has_event_within(elapsed + timing::trip_deadline, now));
 }
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "controller/commands/endorser.hpp"
+#include "controller/controller_view.hpp"
 #include "controller/tracking/event_registry.hpp"
 #include "scheme/protocol/table_server.hpp"
 
@@ -22,12 +23,16 @@ struct VersionPushed {
 /// halfway.
 class TableDistributor {
  public:
+  /// unicast_rate_mbit_s is absent on a network with multicast.
   TableDistributor(const ControllerContext& context, const EventRegistry& registry,
-                   Endorser& endorser, FragmentSigner sign_fragments)
+                   const FieldHealth& health, Endorser& endorser, FragmentSigner sign_fragments,
+                   std::optional<double> unicast_rate_mbit_s)
       : context_(context),
         registry_(registry),
+        health_(health),
         endorser_(endorser),
-        sign_fragments_(std::move(sign_fragments)) {}
+        sign_fragments_(std::move(sign_fragments)),
+        unicast_rate_mbit_s_(unicast_rate_mbit_s) {}
 
   /// Call when the table's entry is durable.
   void endorse_table(const TableImage& image, TimePoint now);
@@ -49,12 +54,14 @@ class TableDistributor {
   /// Returns false while the table lacks a majority's signatures.
   bool serve_table(const TableImage& image, TimePoint now);
   std::vector<TableFragment>& get_unserved_fragments(const TableImage& image);
-  void start_push(const StoredTable& table);
+  void start_push(const StoredTable& table, TimePoint now);
 
   const ControllerContext& context_;
   const EventRegistry& registry_;
+  const FieldHealth& health_;
   Endorser& endorser_;
   FragmentSigner sign_fragments_;
+  std::optional<double> unicast_rate_mbit_s_;
   TableServer server_{controller_repair_budget};
   std::set<TableId> served_;
   /// Unsigned, of the latest few tables that are not committed or certified yet.
@@ -67,7 +74,7 @@ class TableDistributor {
   std::pair<raft::Term, TableId> pushed_;
   std::optional<VersionPushed> unannounced_;
   std::deque<OutgoingMessage> queue_;
-  std::size_t messages_per_tick_ = 0;
+  std::size_t datagrams_per_tick_ = 0;
   TimePoint push_started_at_{};
   TimePoint advanced_at_{};
   /// When the newest version was added to server_.

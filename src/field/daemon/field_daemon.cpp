@@ -22,6 +22,7 @@ constexpr std::size_t max_queued_decodings = 8;
 /// A flood of datagrams extends a hold by at most this many batches.
 constexpr std::size_t max_queued_batch_count = 32;
 constexpr Duration stall_recovery_time = 10ms;
+constexpr std::size_t max_telemetry_segment_count = 32;
 
 }  // namespace
 
@@ -54,7 +55,9 @@ FieldDaemon::FieldDaemon(std::filesystem::path config_path, NodeConfig config, F
   if (config_.node.role == Role::detector) {
     table_decoder_.emplace(max_queued_decodings);
     node_.defer_table_decoding();
-    probe_schedule_.emplace(config_.node.index, config_.wan, read_monotonic_clock());
+  }
+  if (!config_.wan.multicast) {
+    node_.disable_multicast();
   }
 }
 
@@ -93,8 +96,8 @@ void FieldDaemon::finish_commands() {
 }
 
 void FieldDaemon::handle_datagram(const Datagram& datagram) {
-  if (path_monitor_.handle_datagram(datagram.payload, read_monotonic_clock())) {
-    return;
+  if (const auto type = find_probe_type(datagram.payload)) {
+    return handle_probe(datagram, *type);
   }
   if (is_event_notice(datagram.payload) && screen_notice(datagram.payload)) {
     return;
@@ -106,8 +109,33 @@ void FieldDaemon::handle_datagram(const Datagram& datagram) {
   open_datagram(datagram.payload);
 }
 
+void FieldDaemon::handle_probe(const Datagram& datagram, ProbeType type) {
+  const ByteView probe = datagram.payload;
+  const Duration monotonic = read_monotonic_clock();
+  if (config_.node.role == Role::detector) {
+    const auto substation = type == ProbeType::echo
+                                ? path_meter_.handle_echo(probe, node_.get_time(monotonic))
+                                : std::nullopt;
+    // Only a release that reads path notices sends echoes.
+    if (substation) {
+      path_meter_.set_path_key(*substation, authenticator_.derive_path_key(*substation));
+    }
+    return;
+  }
+  path_monitor_.handle_datagram(probe, monotonic);
+  if (type == ProbeType::timed) {
+    const Duration age = read_wall_clock() - datagram.received_at;
+    wan_.send(TrafficClass::control,
+              Destination::to_node({Role::detector, get_probe_detector(probe)}),
+              probe[2] == 0 ? Planes::a : Planes::b,
+              make_probe_echo(probe, config_.node.index, node_.get_time(monotonic) - age));
+  }
+}
+
 bool FieldDaemon::screen_fragment(ByteView datagram) {
   const Duration monotonic = read_monotonic_clock();
+  control_poller_.observe_fragment(monotonic);
+  deadline_.reset();
   const auto fingerprint = recent_fragments_.compute_fingerprint(datagram);
   if (recent_fragments_.contains(fingerprint, monotonic)) {
     return true;
@@ -182,9 +210,6 @@ void FieldDaemon::handle_signal(int signal) {
   try {
     reload_keys_and_routes(config_path_, config_);
     wan_.replace_routes(config_.wan);
-    if (probe_schedule_) {
-      probe_schedule_.emplace(config_.node.index, config_.wan, read_monotonic_clock());
-    }
     update_accepted_detectors();
     announce_configuration();
   } catch (const InputError& error) {
@@ -197,6 +222,17 @@ void FieldDaemon::update_accepted_detectors() {
   authenticator_ = Authenticator(config_.node, keys);
   path_monitor_.add_detectors(keys.epochs.front().detector_public_keys.size(),
                               read_monotonic_clock());
+  if (config_.node.role == Role::detector) {
+    restart_probes();
+  }
+}
+
+// A new Authenticator has no path keys, and the next sweep derives them again.
+void FieldDaemon::restart_probes() {
+  probe_schedule_.emplace(config_.node.index, config_.wan, read_monotonic_clock());
+  for (std::uint32_t index = 0; index < path_meter_.get_paths().size(); ++index) {
+    path_meter_.set_path_key(index, false);
+  }
 }
 
 void FieldDaemon::announce_configuration() {
@@ -229,6 +265,7 @@ ClockReading FieldDaemon::read_queued_input() {
 }
 
 void FieldDaemon::handle_timers() {
+  control_poller_.handle_timer(read_monotonic_clock());
   Duration monotonic = read_monotonic_clock();
   if (monotonic >= deferred_notices_.get_deadline()) {
     handle_deferred_notices();
@@ -264,32 +301,83 @@ Duration FieldDaemon::get_deadline() const {
   const Duration clock_offset = node_.get_time({}).time_since_epoch();
   return std::min({node_.get_deadline(), station_deadline.time_since_epoch() - clock_offset,
                    probe_schedule_ ? probe_schedule_->get_deadline() : Duration::max(),
-                   unicast_.get_deadline(), deferred_notices_.get_deadline()});
+                   control_poller_.get_deadline(), unicast_.get_deadline(),
+                   deferred_notices_.get_deadline()});
 }
 
 void FieldDaemon::send_message(const OutgoingMessage& outgoing) {
   authenticator_.seal(outgoing.destination, outgoing.message, datagram_);
   if (outgoing.unicast_round) {
-    unicast_.add_round(*outgoing.unicast_round, outgoing.planes, datagram_, read_monotonic_clock());
+    const Duration monotonic = read_monotonic_clock();
+    const Duration age =
+        node_.get_time(monotonic) - std::get<EventNotice>(outgoing.message).event.detected_at;
+    unicast_.add_round(*outgoing.unicast_round, outgoing.planes,
+                       {datagram_, authenticator_.encode_path_notice(outgoing.message)},
+                       path_meter_.get_paths(), monotonic - age, monotonic);
+  } else if (std::holds_alternative<Telemetry>(outgoing.message)) {
+    queue_telemetry(outgoing.planes);
   } else {
-    wan_.send(get_traffic_class(outgoing.message), outgoing.destination, outgoing.planes,
-              datagram_);
+    wan_.send_message(outgoing, datagram_);
+  }
+  if (const auto* const heartbeat = std::get_if<Heartbeat>(&outgoing.message);
+      heartbeat != nullptr && heartbeat->time_request) {
+    control_poller_.observe_time_request(read_monotonic_clock());
+  }
+}
+
+void FieldDaemon::queue_telemetry(Planes planes) {
+  if (planes != telemetry_planes_ || datagram_.size() != telemetry_segment_size_ ||
+      telemetry_segments_.size() == max_telemetry_segment_count * telemetry_segment_size_) {
+    send_telemetry_segments();
+  }
+  telemetry_planes_ = planes;
+  telemetry_segment_size_ = datagram_.size();
+  telemetry_segments_.insert(telemetry_segments_.end(), datagram_.begin(), datagram_.end());
+}
+
+void FieldDaemon::send_telemetry_segments() {
+  if (!telemetry_segments_.empty()) {
+    wan_.send_segments(TrafficClass::telemetry, Destination::to_controllers(), telemetry_planes_,
+                       telemetry_segments_, static_cast<std::uint16_t>(telemetry_segment_size_));
+    telemetry_segments_.clear();
   }
 }
 
 void FieldDaemon::send_unicast_batches() {
   for (std::size_t plane = 0; plane < plane_count; ++plane) {
-    if (const auto batch = unicast_.take_batch(plane, read_monotonic_clock()); batch.datagram) {
-      wan_.send_to_nodes(TrafficClass::protection, plane, batch.nodes, *batch.datagram);
+    const auto copies = unicast_.take_batch(plane, read_monotonic_clock());
+    std::vector<Bytes> sealed(copies.size());
+    std::vector<NodeDatagram> datagrams;
+    datagrams.reserve(copies.size());
+    for (const auto& [notice, node, uses_path_key] : copies) {
+      Bytes& own = sealed[datagrams.size()];
+      const bool is_sealed =
+          uses_path_key && authenticator_.seal_path_notice(node.index, notice->path_content, own);
+      datagrams.push_back({node, is_sealed ? own : notice->signed_datagram});
     }
+    wan_.send_to_nodes(TrafficClass::protection, plane, datagrams);
   }
 }
 
 void FieldDaemon::send_path_probes(Duration monotonic) {
+  if (!config_.wan.multicast && !probe_schedule_->is_measuring() &&
+      node_.get_format_level() >= FormatLevel::level_1) {
+    if (const auto entry_size = node_.find_largest_entry_size()) {
+      probe_schedule_->start_measurement(*entry_size, monotonic);
+    }
+  }
   for (const Destination& destination : probe_schedule_->take_due_destinations(monotonic)) {
     for (std::size_t plane = 0; plane < plane_count; ++plane) {
-      wan_.send(TrafficClass::protection, destination, plane == 0 ? Planes::a : Planes::b,
-                make_path_probe(config_.node.index, plane));
+      const Planes planes = plane == 0 ? Planes::a : Planes::b;
+      if (probe_schedule_->is_batch_timed()) {
+        wan_.send(
+            TrafficClass::protection, destination, planes,
+            path_meter_.make_probe(destination.node.index, plane, probe_schedule_->get_period(),
+                                   node_.get_time(read_monotonic_clock())));
+      } else {
+        wan_.send(TrafficClass::protection, destination, planes,
+                  make_path_probe(config_.node.index, plane));
+      }
     }
   }
 }
@@ -310,6 +398,7 @@ void FieldDaemon::execute_actions() {
   for (const OutgoingMessage& outgoing : actions.messages) {
     send_message(outgoing);
   }
+  send_telemetry_segments();
   for (FileWrite& write : actions.writes) {
     submit_write(std::move(write));
   }

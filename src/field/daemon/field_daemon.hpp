@@ -6,6 +6,7 @@
 #include "admin/config/identity_files.hpp"
 #include "base/background_worker.hpp"
 #include "base/log.hpp"
+#include "field/daemon/control_poller.hpp"
 #include "field/daemon/daemon_program.hpp"
 #include "field/daemon/path_supervision.hpp"
 #include "field/daemon/recent_datagrams.hpp"
@@ -34,6 +35,7 @@ class FieldDaemon {
   using Completion = std::function<void()>;
 
   void handle_datagram(const Datagram& datagram);
+  void handle_probe(const Datagram& datagram, ProbeType type);
   /// Returns whether the notice is dropped or deferred, with no signature check.
   bool screen_notice(ByteView datagram);
   /// Returns whether the fragment is a copy of a recent one, as from the other plane.
@@ -50,7 +52,11 @@ class FieldDaemon {
   ClockReading read_queued_input();
   void handle_timers();
   void send_message(const OutgoingMessage& outgoing);
+  /// Joins consecutive datagrams of one size, until send_telemetry_segments.
+  void queue_telemetry(Planes planes);
+  void send_telemetry_segments();
   void send_unicast_batches();
+  void restart_probes();
   void send_path_probes(Duration monotonic);
   void execute_actions();
   /// Repeats the live commands until they expire, and withdraws them.
@@ -75,11 +81,14 @@ class FieldDaemon {
   EventLoop loop_;
   Authenticator authenticator_;
   Wan wan_;
+  ControlPoller control_poller_{wan_, loop_,
+                                [this](const Datagram& datagram) { handle_datagram(datagram); }};
   UnicastScheduler unicast_;
   StationLan station_lan_;
   ReplayWindowFile replay_windows_{config_, station_lan_, read_monotonic_clock()};
   /// Detectors only.
   std::optional<ProbeSchedule> probe_schedule_;
+  PathMeter path_meter_{config_.node.index};
   PathMonitor path_monitor_{config_.layout.detector_count, read_monotonic_clock()};
   /// Every notice is decoded into this one, so that the trip path allocates nothing.
   ReceivedMessage last_notice_{.message = make_notice_buffer()};
@@ -90,6 +99,9 @@ class FieldDaemon {
   RecentDatagrams recent_fragments_{128};
   DeferredNotices<Bytes> deferred_notices_;
   Bytes datagram_;
+  Bytes telemetry_segments_;
+  std::size_t telemetry_segment_size_ = 0;
+  Planes telemetry_planes_ = Planes::both;
   /// The last result of get_deadline, or nullopt if it may have changed.
   std::optional<Duration> deadline_;
   Duration counters_due_at_{};

@@ -21,6 +21,11 @@ int run_field_program(int argument_count, char** arguments, Role role,
         const auto node = create_node(config, load_table_image(config.default_table_path));
         FieldDaemon daemon(config_path, std::move(config), *node, is_restart);
         malloc_trim(0);
+        // Each table needs the memory that an older one frees. Returned to the kernel meanwhile,
+        // every page of it would fault and be cleared again.
+        constexpr int max_kept_bytes = 32 << 20;
+        mallopt(M_MMAP_THRESHOLD, max_kept_bytes);
+        mallopt(M_TRIM_THRESHOLD, max_kept_bytes);
         daemon.run();
       });
 }

@@ -18,7 +18,8 @@ ReplayWindowFile::ReplayWindowFile(const NodeConfig& config, StationLan& station
                                    Duration monotonic)
     : path_(config.data_directory / file_names::replay_windows),
       station_lan_(station_lan),
-      due_at_(monotonic + replay_window_interval) {
+      // Nodes that start together and share a disk do not write together.
+      due_at_(monotonic + replay_window_interval - 1s * (config.node.index % 60)) {
   const auto* const link = std::get_if<UdpLink>(&config.station_lan.link);
   has_key_ = link != nullptr && !link->key.empty();
   try {

@@ -1,7 +1,7 @@
 #include "field/daemon/unicast_scheduler.hpp"
 
 #include <algorithm>
-#include <cmath>
+#include <map>
 
 #include "scheme/protocol/timing.hpp"
 
@@ -18,17 +18,25 @@ constexpr Duration link_lead = 500us;
 constexpr std::size_t max_batch_size = 32;
 constexpr std::size_t udp_and_ip_header_size = 28;
 
+/// One rank outweighs this much of a path's delay.
+constexpr Duration rank_step = 10ms;
+/// A late trip is better than none, and a late copy can still be in time for a later event.
+constexpr int late_rank_penalty = 5;
+/// Before the deadline, for the substation's link and its processing.
+constexpr Duration arrival_margin = 4ms;
+
 /// A copy's rank is the number of copies that the site sends to the node before it, plus this.
 enum Urgency : std::int8_t {
-  controller = -site_link_count,
+  controller = -3 * site_link_count,
   target = 0,
   likely_target = 1,
-  other = 4
+  other = 4,
+  detector = 8
 };
 
-/// Every node but the controllers, by urgency. Both detectors of a site compute the same lists.
-std::map<Urgency, std::vector<NodeId>> classify_field_nodes(const NodeConfig& config,
-                                                            const UnicastRound& round) {
+/// Every node, by urgency. Both detectors of a site compute the same lists.
+std::map<Urgency, std::vector<NodeId>> classify_nodes(const NodeConfig& config,
+                                                      const UnicastRound& round) {
   const std::vector<SubstationId>& feeder_substations = config.wan.feeder_substations;
   const bool are_targets_known = round.targets && !feeder_substations.empty();
   std::vector<Urgency> urgencies(count_peers(config.wan, Role::substation),
@@ -43,10 +51,18 @@ std::map<Urgency, std::vector<NodeId>> classify_field_nodes(const NodeConfig& co
   if (are_targets_known) {
     mark_substations(round.targets->likely_feeders, likely_target);
     mark_substations(round.targets->added_feeders, target);
+    for (const SubstationId substation : round.targets->unit_substations) {
+      if (substation < urgencies.size()) {
+        urgencies[substation] = target;
+      }
+    }
   }
   std::map<Urgency, std::vector<NodeId>> nodes;
   for (std::uint32_t index = 0; index < config.layout.detector_count; ++index) {
-    nodes[other].push_back({Role::detector, index});
+    nodes[detector].push_back({Role::detector, index});
+  }
+  for (std::uint32_t index = 0; index < config.layout.controller_count; ++index) {
+    nodes[controller].push_back({Role::controller, index});
   }
   // A substation that has no node has no address.
   for (const PeerRange& peers : config.wan.peers) {
@@ -58,73 +74,74 @@ std::map<Urgency, std::vector<NodeId>> classify_field_nodes(const NodeConfig& co
   }
   if (!round.is_for_all_nodes) {
     nodes.erase(other);
+    nodes.erase(detector);
   }
   return nodes;
 }
 
-std::vector<NodeId> select_quarter(std::span<const NodeId> nodes, std::size_t quarter,
-                                   NodeId self) {
-  std::vector<NodeId> selected;
-  for (std::size_t index = quarter; index < nodes.size(); index += site_link_count) {
-    if (nodes[index] != self) {
-      selected.push_back(nodes[index]);
-    }
-  }
-  return selected;
-}
-
 }  // namespace
 
-void UnicastScheduler::add_round(const UnicastRound& round, Planes planes, ByteView datagram,
+void UnicastScheduler::add_round(const UnicastRound& round, Planes planes, UnicastNotice notice,
+                                 std::span<const PathState> paths, Duration detected_at,
                                  Duration now) {
-  const auto shared_datagram = std::make_shared<const Bytes>(datagram.begin(), datagram.end());
-  const auto field_nodes = classify_field_nodes(config_, round);
-  std::vector<NodeId> controllers;
-  controllers.reserve(config_.layout.controller_count);
-  for (std::uint32_t index = 0; index < config_.layout.controller_count; ++index) {
-    controllers.push_back({Role::controller, index});
-  }
-  for (std::size_t plane = 0; plane < plane_count; ++plane) {
-    const auto enqueue_nodes = [&](int rank, std::vector<NodeId> nodes) {
-      if (has_plane(planes, plane) && !nodes.empty()) {
-        links_[plane].queue.emplace(
-            round.index * site_link_count + rank,
-            QueuedBatch{{shared_datagram, std::move(nodes)}, now + timing::event_life});
-      }
-    };
-    enqueue_nodes(controller, controllers);
-    const std::size_t link_number = config_.node.index % 2 * plane_count + plane;
-    for (const auto& [urgency, nodes] : field_nodes) {
-      for (int step = 0; step < site_link_count; ++step) {
-        enqueue_nodes(urgency + step,
-                      select_quarter(nodes, link_number ^ quarter_masks[step], config_.node));
+  const auto shared_notice = std::make_shared<const UnicastNotice>(std::move(notice));
+  const Duration latest_arrival = detected_at + timing::trip_deadline - arrival_margin;
+  const Duration typical_delay = timing::get_settings().max_delay / 2;
+  for (const auto& [urgency, nodes] : classify_nodes(config_, round)) {
+    for (std::size_t index = 0; index < nodes.size(); ++index) {
+      const NodeId node = nodes[index];
+      const PathState path = node.role == Role::substation && node.index < paths.size()
+                                 ? paths[node.index]
+                                 : PathState{};
+      for (std::size_t plane = 0; plane < plane_count; ++plane) {
+        if (!has_plane(planes, plane) || node == config_.node) {
+          continue;
+        }
+        const std::size_t link_number = config_.node.index % 2 * plane_count + plane;
+        const auto step =
+            std::ranges::find(quarter_masks, link_number ^ (index % site_link_count)) -
+            quarter_masks.begin();
+        const Duration priority = (round.index * site_link_count + urgency + step) * rank_step;
+        const std::optional<Duration> delay = path.delays[plane];
+        links_[plane].queue.push({priority - delay.value_or(typical_delay),
+                                  copy_count_++,
+                                  latest_arrival - delay.value_or(0us),
+                                  priority + late_rank_penalty * rank_step - typical_delay,
+                                  now + timing::event_life,
+                                  {shared_notice, node, path.has_path_key}});
       }
     }
   }
 }
 
-UnicastScheduler::Batch UnicastScheduler::take_batch(std::size_t plane, Duration now) {
+std::vector<UnicastScheduler::Copy> UnicastScheduler::take_batch(std::size_t plane, Duration now) {
   Link& link = links_[plane];
-  std::erase_if(link.queue, [&](const auto& entry) { return entry.second.expires_at <= now; });
-  if (link.queue.empty() || now < link.busy_until - link_lead) {
-    return {};
+  std::vector<Copy> batch;
+  if (now < link.busy_until - link_lead) {
+    return batch;
   }
-  QueuedBatch& next = link.queue.begin()->second;
-  const double copy_time_us =
-      static_cast<double>(8 * (next.datagram->size() + udp_and_ip_header_size)) /
-      config_.wan.unicast_rate_mbit_s;
-  link.busy_until = std::max(link.busy_until, now);
-  const auto room_us = static_cast<double>((now + 2 * link_lead - link.busy_until).count());
-  const auto count = static_cast<std::ptrdiff_t>(
-      std::min({static_cast<std::size_t>(std::ceil(room_us / copy_time_us)), next.nodes.size(),
-                max_batch_size}));
-  link.busy_until += Duration(std::lround(std::ceil(copy_time_us * static_cast<double>(count))));
-
-  Batch batch{next.datagram, {next.nodes.begin(), next.nodes.begin() + count}};
-  next.nodes.erase(next.nodes.begin(), next.nodes.begin() + count);
-  if (next.nodes.empty()) {
-    link.queue.erase(link.queue.begin());
+  using LinkTime = std::chrono::duration<double, std::micro>;
+  LinkTime start = std::max(link.busy_until, now);
+  while (!link.queue.empty() && start < now + 2 * link_lead && batch.size() < max_batch_size) {
+    QueuedCopy next = link.queue.top();
+    link.queue.pop();
+    if (next.expires_at <= now) {
+      continue;
+    }
+    if (start > next.latest_start) {
+      next.priority = next.late_priority;
+      next.latest_start = Duration::max();
+      link.queue.push(std::move(next));
+      continue;
+    }
+    const UnicastNotice& notice = *next.copy.notice;
+    const std::size_t size = next.copy.uses_path_key ? notice.path_content.size() + sizeof(Digest)
+                                                     : notice.signed_datagram.size();
+    start += LinkTime(static_cast<double>(8 * (size + udp_and_ip_header_size)) /
+                      config_.wan.unicast_rate_mbit_s);
+    batch.push_back(std::move(next.copy));
   }
+  link.busy_until = std::chrono::ceil<Duration>(start);
   return batch;
 }
 

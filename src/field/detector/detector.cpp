@@ -176,6 +176,14 @@ bool Detector::process_message(const ReceivedMessage& received, TimePoint now) {
     }
     return true;
   }
+  if (const auto* const relay = std::get_if<FragmentRelay>(&received.message)) {
+    if (const auto cause = forwarder_.forward_fragment(*relay, now, actions_.messages)) {
+      count_drop(*cause);
+    } else {
+      handle_fragment(relay->fragment, now);
+    }
+    return true;
+  }
   if (const auto* const readings = std::get_if<PowerReadings>(&received.message)) {
     const Instant instant{clock_.get_monotonic(now), now};
     if (const auto cause = partner_link_.handle_readings(received.sender, *readings, instant)) {
@@ -240,6 +248,22 @@ void Detector::process_table(const TableImage& image, const SharedFragments& fra
   journal_.review_queue(now);
   // The heartbeat acknowledges the table, and the leader settles it once all detectors have.
   send_heartbeat(now);
+}
+
+std::optional<std::size_t> Detector::find_largest_entry_size() const {
+  const CachedTable* const table = tables_.find_newest();
+  if (table == nullptr) {
+    return std::nullopt;
+  }
+  const std::size_t contingency_count =
+      std::min(layout_.contingency_sites.size(), table->content->common.contingencies.size());
+  std::size_t size = 0;
+  for (ContingencyId id = 0; id < contingency_count; ++id) {
+    if (layout_.is_watched_by(id, self_.index / 2)) {
+      size = std::max(size, get_entry(*table->content, std::array{id}).size());
+    }
+  }
+  return size;
 }
 
 void Detector::process_timer(TimePoint now) {

@@ -8,6 +8,7 @@
 #include "field/detector/report_journal.hpp"
 #include "field/detector/unit_commands.hpp"
 #include "field/field_node.hpp"
+#include "scheme/protocol/fragment_relay.hpp"
 #include "scheme/protocol/table_server.hpp"
 
 namespace ras {
@@ -26,8 +27,11 @@ class Detector final : public FieldNode {
   void handle_stop(Duration /*monotonic*/) override { journal_.handle_stop(actions_.writes); }
   void handle_write_result(StoredFile file, bool is_durable, Duration monotonic) override;
 
-  /// From this call on, each notice has an OutgoingMessage::unicast_round.
-  void disable_multicast() { broadcaster_.disable_multicast(); }
+  void disable_multicast() override {
+    FieldNode::disable_multicast();
+    broadcaster_.disable_multicast();
+  }
+  std::optional<std::size_t> find_largest_entry_size() const override;
 
  private:
   /// A report that is not preferred still uses up its sequence.
@@ -73,6 +77,7 @@ class Detector final : public FieldNode {
   DefaultStamper default_stamper_;
   ReportJournal journal_{confirmations_, default_stamper_};
   TableServer table_server_{detector_repair_budget};
+  FragmentForwarder forwarder_{self_};
   /// The tests that have been started, with their detection times.
   std::map<EventId, TimePoint> tests_;
 };

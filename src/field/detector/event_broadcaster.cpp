@@ -108,6 +108,11 @@ void EventBroadcaster::update_targets(Broadcast& broadcast, const EventLog& even
   }
   if (!has_multicast_) {
     broadcast.unicast_targets = {targets, list_likely_feeders(*table->content, prefix.events)};
+    for (const ArmedUnit& armed : table->content->common.units) {
+      if (std::ranges::count(units, armed.unit) > 0) {
+        broadcast.unicast_targets->unit_substations.push_back(armed.substation);
+      }
+    }
   }
 }
 

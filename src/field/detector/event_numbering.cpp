@@ -1,6 +1,8 @@
 #include "field/detector/event_numbering.hpp"
 
 #include <algorithm>
+#include <functional>
+#include <ranges>
 
 #include "scheme/protocol/event_sequence.hpp"
 #include "scheme/protocol/timing.hpp"
@@ -31,6 +33,11 @@ void EventNumbering::add_event(const EventId& event, TimePoint detected_at, Time
   // A report from the future must not hide the real ones that follow it.
   if (std::chrono::abs(now - detected_at) < std::chrono::abs(now - latest.detected_at)) {
     latest = {event.sequence, detected_at};
+    std::ranges::partial_sort_copy(
+        std::views::iota(ContingencyId{0}, static_cast<ContingencyId>(histories_.size())),
+        latest_contingencies_, std::greater(),
+        std::bind_front(&EventNumbering::get_last_time, this),
+        std::bind_front(&EventNumbering::get_last_time, this));
   }
 }
 
@@ -66,10 +73,8 @@ bool EventNumbering::has_opening_since(ContingencyId contingency, TimePoint time
 
 std::optional<Duration> EventNumbering::find_other_event_age(ContingencyId contingency,
                                                              TimePoint now) const {
-  TimePoint latest{};
-  for (std::size_t id = 0; id < histories_.size(); ++id) {
-    latest = id == contingency ? latest : std::max(latest, histories_[id].get_last_time());
-  }
+  const TimePoint latest =
+      get_last_time(latest_contingencies_[latest_contingencies_[0] == contingency ? 1 : 0]);
   return latest != TimePoint{} && latest < now ? std::optional(now - latest) : std::nullopt;
 }
 

@@ -56,7 +56,13 @@ class EventNumbering {
     }
   };
 
+  TimePoint get_last_time(ContingencyId contingency) const {
+    return contingency < histories_.size() ? histories_[contingency].get_last_time() : TimePoint{};
+  }
+
   std::vector<History> histories_;
+  /// The two with the latest events, the later first. Every relay message needs one of them.
+  std::array<ContingencyId, 2> latest_contingencies_ = {0, 1};
   bool is_complete_ = false;
 };
 

@@ -53,7 +53,11 @@ struct OutgoingDatagram {
 /// Preallocated buffers for one recvmmsg call. A datagram longer than buffer_size is truncated.
 class ReceiveBatch {
  public:
-  explicit ReceiveBatch(std::size_t buffer_count = 16, std::size_t buffer_size = 1500);
+  static constexpr std::size_t default_buffer_count = 16;
+  static constexpr std::size_t default_buffer_size = 1500;
+
+  explicit ReceiveBatch(std::size_t buffer_count = default_buffer_count,
+                        std::size_t buffer_size = default_buffer_size);
   ReceiveBatch(ReceiveBatch&&) noexcept;
   ~ReceiveBatch();
 

@@ -131,21 +131,47 @@ void Wan::watch_addresses(EventLoop& loop) {
 
 void Wan::send(TrafficClass traffic_class, const Destination& destination, Planes planes,
                ByteView datagram) {
+  send_segments(traffic_class, destination, planes, datagram, 0);
+}
+
+void Wan::send_segments(TrafficClass traffic_class, const Destination& destination, Planes planes,
+                        ByteView datagrams, std::uint16_t segment_size) {
+  segment_size = segment_size < datagrams.size() ? segment_size : 0;
   if (destination.kind == Destination::Kind::node) {
     if (const auto endpoints = find_peer(config_, destination.node)) {
-      return send_to_all(traffic_class, {&*endpoints, 1}, planes, datagram);
+      return send_to_all(traffic_class, {&*endpoints, 1}, planes, datagrams, segment_size);
     }
   } else if (const auto routes = group_routes_.find(destination); routes != group_routes_.end()) {
-    return send_to_all(traffic_class, routes->second, planes, datagram);
+    return send_to_all(traffic_class, routes->second, planes, datagrams, segment_size);
   }
   ++send_failure_count_;
 }
 
+void Wan::send_message(const OutgoingMessage& message, ByteView datagram) {
+  const TrafficClass traffic_class = get_traffic_class(message.message);
+  if (message.recipients.empty()) {
+    return send(traffic_class, message.destination, message.planes, datagram);
+  }
+  std::array<NodeDatagram, send_batch_size> batch;
+  for (std::span rest(message.recipients); !rest.empty();) {
+    const std::size_t count = std::min(rest.size(), batch.size());
+    std::ranges::transform(rest.first(count), batch.begin(), [&](NodeId node) {
+      return NodeDatagram{node, datagram};
+    });
+    rest = rest.subspan(count);
+    for (std::size_t plane = 0; plane < plane_count; ++plane) {
+      if (has_plane(message.planes, plane)) {
+        send_to_nodes(traffic_class, plane, std::span(batch).first(count));
+      }
+    }
+  }
+}
+
 void Wan::send_to_nodes(TrafficClass traffic_class, std::size_t plane,
-                        std::span<const NodeId> nodes, ByteView datagram) {
+                        std::span<const NodeDatagram> datagrams) {
   std::array<OutgoingDatagram, send_batch_size> batch;
   std::size_t count = 0;
-  for (const NodeId node : nodes) {
+  for (const auto& [node, datagram] : datagrams) {
     if (const auto endpoints = find_peer(config_, node)) {
       batch[count++] = {add_port_offset((*endpoints)[plane], traffic_class), datagram};
     } else {
@@ -160,14 +186,32 @@ void Wan::send_to_nodes(TrafficClass traffic_class, std::size_t plane,
 
 void Wan::send_batch(TrafficClass traffic_class, std::size_t plane,
                      std::span<const OutgoingDatagram> batch) {
-  send_failure_count_ +=
-      batch.size() - get_channel(traffic_class, plane).sockets.front().send(batch);
+  const UdpSocket& socket = get_channel(traffic_class, plane).sockets.front();
+  if (batch.empty() || batch.front().segment_size == 0) {
+    send_failure_count_ += batch.size() - socket.send(batch);
+  } else if (is_segmentation_refused_) {
+    send_failure_count_ += send_separately(socket, batch);
+  } else if (socket.send(batch) < batch.size()) {
+    const std::size_t failure_count = send_separately(socket, batch);
+    send_failure_count_ += failure_count;
+    is_segmentation_refused_ = failure_count == 0;
+  }
+}
+
+std::size_t Wan::send_separately(const UdpSocket& socket, std::span<const OutgoingDatagram> batch) {
+  std::size_t failure_count = 0;
+  for (const auto& [destination, payload, segment_size] : batch) {
+    for (std::size_t offset = 0; offset < payload.size(); offset += segment_size) {
+      failure_count += socket.send(destination, payload.subspan(offset, segment_size)) ? 0 : 1;
+    }
+  }
+  return failure_count;
 }
 
 // Plane B takes the routes in reverse. The planes have separate access links, so the last member
 // of a unicast expansion gets its first copy in half the time.
 void Wan::send_to_all(TrafficClass traffic_class, std::span<const PlaneEndpoints> routes,
-                      Planes planes, ByteView datagram) {
+                      Planes planes, ByteView datagram, std::uint16_t segment_size) {
   std::array<OutgoingDatagram, send_batch_size> batch;
   for (std::size_t begin = 0; begin < routes.size(); begin += batch.size()) {
     const std::size_t count = std::min(batch.size(), routes.size() - begin);
@@ -177,7 +221,8 @@ void Wan::send_to_all(TrafficClass traffic_class, std::span<const PlaneEndpoints
       }
       for (std::size_t index = 0; index < count; ++index) {
         const std::size_t route = plane == 0 ? begin + index : routes.size() - 1 - begin - index;
-        batch[index] = {add_port_offset(routes[route][plane], traffic_class), datagram};
+        batch[index] = {add_port_offset(routes[route][plane], traffic_class), datagram,
+                        segment_size};
       }
       send_batch(traffic_class, plane, std::span(batch).first(count));
     }
@@ -198,6 +243,14 @@ void Wan::watch(EventLoop& loop, TrafficClass traffic_class, const DatagramHandl
                  [&socket, &channel, batch, shared_handler] {
                    receive_batch(socket, channel.local, *batch, *shared_handler);
                  });
+    }
+  }
+}
+
+void Wan::set_paused(EventLoop& loop, TrafficClass traffic_class, bool is_paused) const {
+  for (std::size_t plane = 0; plane < plane_count; ++plane) {
+    for (const UdpSocket& socket : get_channel(traffic_class, plane).sockets) {
+      loop.set_paused(socket.get_descriptor(), is_paused);
     }
   }
 }

@@ -10,6 +10,11 @@
 
 namespace ras {
 
+struct NodeDatagram {
+  NodeId node;
+  ByteView datagram;
+};
+
 /// A node's WAN sockets, one set for each plane and traffic class. It carries sealed bytes and
 /// knows nothing of their content. After construction any thread may use it.
 class Wan {
@@ -27,15 +32,22 @@ class Wan {
   /// Never blocks or allocates. A datagram with no route, or that the kernel refuses, is counted.
   void send(TrafficClass traffic_class, const Destination& destination, Planes planes,
             ByteView datagram);
-  /// The same to each of the nodes in order, on one plane.
-  void send_to_nodes(TrafficClass traffic_class, std::size_t plane, std::span<const NodeId> nodes,
-                     ByteView datagram);
+  /// The same with the message's class, planes and destination or recipients.
+  void send_message(const OutgoingMessage& message, ByteView datagram);
+  /// The same for several datagrams of segment_size, which cross the kernel's stack together.
+  void send_segments(TrafficClass traffic_class, const Destination& destination, Planes planes,
+                     ByteView datagrams, std::uint16_t segment_size);
+  /// Each datagram to its node, in order, on one plane.
+  void send_to_nodes(TrafficClass traffic_class, std::size_t plane,
+                     std::span<const NodeDatagram> datagrams);
 
   /// Has the loop pass each datagram of the class to the handler, in bounded batches. The loop
   /// priority is the class's value, so protection comes first. All but control datagrams have
   /// Datagram::received_at. The Wan must outlive the loop's last run_once.
   void watch(EventLoop& loop, TrafficClass traffic_class, const DatagramHandler& handler,
              Planes planes = Planes::both) const;
+  /// Suspends or resumes that. The owner calls poll meanwhile.
+  void set_paused(EventLoop& loop, TrafficClass traffic_class, bool is_paused) const;
 
   /// Has the loop join the multicast groups whenever an address is added to the host, so that a
   /// plane that was down at the start, or whose interface was replaced, comes into use.
@@ -66,9 +78,12 @@ class Wan {
   Channel open_channel(TrafficClass traffic_class, std::size_t plane, bool is_received) const;
   void join_groups(std::size_t plane);
   void send_to_all(TrafficClass traffic_class, std::span<const PlaneEndpoints> routes,
-                   Planes planes, ByteView datagram);
+                   Planes planes, ByteView datagram, std::uint16_t segment_size);
   void send_batch(TrafficClass traffic_class, std::size_t plane,
                   std::span<const OutgoingDatagram> batch);
+  /// Sends each segment of the batch as a datagram of its own, and returns how many have failed.
+  static std::size_t send_separately(const UdpSocket& socket,
+                                     std::span<const OutgoingDatagram> batch);
 
   NodeId self_;
   WanConfig config_;
@@ -77,6 +92,8 @@ class Wan {
   /// Reports changes of the host's addresses. Open only with IP multicast.
   FileDescriptor address_changes_;
   std::atomic<std::uint64_t> send_failure_count_ = 0;
+  /// Linux refuses a segmented send on some routes, as through IPsec.
+  std::atomic<bool> is_segmentation_refused_ = false;
 };
 
 }  // namespace ras

@@ -43,6 +43,9 @@ struct Authenticator::State {
     if (frame.is_report_notice) {
       return std::nullopt;  // Its records have the signatures.
     }
+    if (frame.is_path_notice) {
+      return keys->second.verify_path_mac(frame);
+    }
     return scheme == Scheme::mac
                ? keys->second.verify_mac(frame)
                : keys->second.verify_signature(frame.sender, frame.content, frame.tag);
@@ -104,6 +107,9 @@ struct Authenticator::State {
     if (const auto* const fragment = std::get_if<TableFragment>(&message)) {
       return verify_fragment(*fragment);
     }
+    if (const auto* const relay = std::get_if<FragmentRelay>(&message)) {
+      return verify_fragment(relay->fragment);
+    }
     if (const auto* const order = std::get_if<BreakerOrder>(&message)) {
       return verify_order(frame.epoch, *order);
     }
@@ -161,6 +167,25 @@ void Authenticator::seal(const Destination& destination, const Message& message,
   }
   RAS_CHECK(datagram.size() <= max_datagram_size, "message type {} takes {} bytes", message.index(),
             datagram.size());
+}
+
+bool Authenticator::derive_path_key(std::uint32_t substation) {
+  return state_->epochs.at(state_->sending_epoch).derive_path_key(substation);
+}
+
+Bytes Authenticator::encode_path_notice(const Message& notice) const {
+  Bytes content;
+  encode_frame_content(notice, state_->sending_epoch, state_->self, content);
+  complete_path_notice(state_->self, notice, content);
+  return content;
+}
+
+bool Authenticator::seal_path_notice(std::uint32_t substation, ByteView content,
+                                     Bytes& datagram) const {
+  datagram.assign(content.begin(), content.end());
+  // The keys can have been replaced since the encoding.
+  const auto keys = state_->epochs.find(datagram.at(2));
+  return keys != state_->epochs.end() && keys->second.append_path_mac(substation, datagram);
 }
 
 std::variant<ReceivedMessage, DropCause> Authenticator::open(ByteView datagram) {

@@ -36,6 +36,15 @@ class Authenticator {
   /// Replaces the content of datagram.
   void seal(const Destination& destination, const Message& message, Bytes& datagram);
 
+  // Without multicast, a detector's notice to a substation can have a MAC in place of signatures.
+
+  /// Returns whether seal_path_notice can be used for the substation.
+  bool derive_path_key(std::uint32_t substation);
+  /// What all the copies of the notice have in common.
+  Bytes encode_path_notice(const Message& notice) const;
+  /// Replaces the content of datagram. Returns false if the path key is not derived.
+  bool seal_path_notice(std::uint32_t substation, ByteView content, Bytes& datagram) const;
+
   /// Checks the origin of a datagram, any certificate that it needs, and that the sender's role may
   /// send its type. The caller checks that the sender owns the feeders, points or contingencies
   /// that the message names.

@@ -24,6 +24,14 @@ Digest compute_tag(const SecretKey& key, ByteView content, NodeId recipient) {
   return tag;
 }
 
+std::optional<DropCause> compare_tags(ByteView expected, ByteView tag) {
+  return sodium_memcmp(expected.data(), tag.data(), expected.size()) == 0
+             ? std::nullopt
+             : std::optional(DropCause::bad_authenticator);
+}
+
+static_assert(crypto_shorthash_BYTES == group_tag_size && crypto_shorthash_KEYBYTES == 16);
+
 }  // namespace
 
 SignatureCache::SignatureCache() {
@@ -75,22 +83,21 @@ Signature EpochKeys::sign(ByteView content) {
   return signature;
 }
 
+// A controller can know of a new node before it has that node's key. The node drops the result.
 void EpochKeys::append_mac(const Destination& destination, Bytes& datagram) {
   const std::size_t content_size = datagram.size();
-  const auto append_tag = [&](NodeId recipient, std::size_t tag_size) {
-    // A controller can know of a new node before it has that node's key. The node drops the result.
-    const SecretKey* const key = find_mac_key(recipient);
-    const Digest tag = key != nullptr
-                           ? compute_tag(*key, ByteView(datagram).first(content_size), recipient)
-                           : Digest{};
-    datagram.insert(datagram.end(), tag.data(), tag.data() + tag_size);
-  };
   const std::uint8_t group_tag_count = count_group_tags(destination);
   if (group_tag_count == 0) {
-    append_tag(destination.node, sizeof(Digest));
+    const SecretKey* const key = find_mac_key(destination.node);
+    const Digest tag = key != nullptr ? compute_tag(*key, datagram, destination.node) : Digest{};
+    datagram.insert(datagram.end(), tag.begin(), tag.end());
   }
+  datagram.resize(datagram.size() + group_tag_count * group_tag_size);
   for (std::uint32_t index = 0; index < group_tag_count; ++index) {
-    append_tag({Role::controller, index}, group_tag_size);
+    if (const GroupKey* const key = find_group_key({Role::controller, index})) {
+      crypto_shorthash(&datagram[content_size + index * group_tag_size], datagram.data(),
+                       content_size, key->data());
+    }
   }
 }
 
@@ -130,22 +137,81 @@ std::optional<DropCause> EpochKeys::verify_majority(
 }
 
 std::optional<DropCause> EpochKeys::verify_mac(const Frame& frame) {
-  const SecretKey* const key =
-      keys_.find_public_key(frame.sender) != nullptr ? find_mac_key(frame.sender) : nullptr;
+  if (keys_.find_public_key(frame.sender) == nullptr) {
+    return DropCause::unknown_sender;
+  }
+  if (frame.group_tag_count == 0) {
+    const SecretKey* const key = find_mac_key(frame.sender);
+    return key != nullptr ? compare_tags(compute_tag(*key, frame.content, self_), frame.tag)
+                          : DropCause::unknown_sender;
+  }
+  if (!is_individual() || self_.index >= frame.group_tag_count) {
+    return DropCause::malformed;
+  }
+  const GroupKey* const key = find_group_key(frame.sender);
   if (key == nullptr) {
     return DropCause::unknown_sender;
   }
-  ByteView tag = frame.tag;
-  if (frame.group_tag_count > 0) {
-    if (!is_individual() || self_.index >= frame.group_tag_count) {
-      return DropCause::malformed;
-    }
-    tag = tag.subspan(self_.index * group_tag_size, group_tag_size);
+  std::array<std::uint8_t, group_tag_size> expected{};
+  crypto_shorthash(expected.data(), frame.content.data(), frame.content.size(), key->data());
+  return compare_tags(expected, frame.tag.subspan(self_.index * group_tag_size, group_tag_size));
+}
+
+bool EpochKeys::derive_path_key(std::uint32_t substation) {
+  const PublicKey* const public_key = keys_.find_public_key({Role::substation, substation});
+  if (public_key == nullptr || !is_individual()) {
+    return false;
   }
-  const Digest expected = compute_tag(*key, frame.content, self_);
-  return sodium_memcmp(expected.data(), tag.data(), tag.size()) == 0
-             ? std::nullopt
-             : std::optional(DropCause::bad_authenticator);
+  path_keys_.resize(keys_.substation_public_keys.size());
+  std::optional<SecretKey>& key = path_keys_[substation];
+  if (!key) {
+    key = agree_path_key(signing_keys_, *public_key, self_.index, substation);
+  }
+  return key.has_value();
+}
+
+bool EpochKeys::append_path_mac(std::uint32_t substation, Bytes& datagram) const {
+  if (substation >= path_keys_.size() || !path_keys_[substation]) {
+    return false;
+  }
+  const Digest tag = compute_tag(*path_keys_[substation], datagram, {Role::substation, substation});
+  datagram.insert(datagram.end(), tag.begin(), tag.end());
+  return true;
+}
+
+std::optional<DropCause> EpochKeys::verify_path_mac(const Frame& frame) {
+  if (!is_individual() || self_.role != Role::substation || frame.sender.role != Role::detector) {
+    return DropCause::unauthorized;
+  }
+  for (const auto& recent : recent_path_keys_) {
+    if (recent && recent->first == frame.sender.index) {
+      return compare_tags(compute_tag(recent->second, frame.content, self_), frame.tag);
+    }
+  }
+  const PublicKey* const public_key = keys_.find_public_key(frame.sender);
+  const auto key = public_key != nullptr
+                       ? agree_path_key(signing_keys_, *public_key, frame.sender.index, self_.index)
+                       : std::nullopt;
+  if (!key) {
+    return DropCause::unknown_sender;
+  }
+  recent_path_keys_[next_path_key_index_++ % recent_path_keys_.size()] = {frame.sender.index, *key};
+  return compare_tags(compute_tag(*key, frame.content, self_), frame.tag);
+}
+
+const EpochKeys::GroupKey* EpochKeys::find_group_key(NodeId peer) {
+  auto& group_keys = group_keys_[static_cast<std::size_t>(peer.role)];
+  if (peer.index < group_keys.size() && group_keys[peer.index]) {
+    return &*group_keys[peer.index];
+  }
+  const SecretKey* const pair_key = find_mac_key(peer);
+  if (pair_key == nullptr) {
+    return nullptr;
+  }
+  group_keys.resize(keys_.pair_keys[static_cast<std::size_t>(peer.role)].size());
+  GroupKey& key = group_keys[peer.index].emplace();
+  std::copy_n(derive_group_tag_key(*pair_key).begin(), key.size(), key.begin());
+  return &key;
 }
 
 const SecretKey* EpochKeys::find_mac_key(NodeId peer) {

@@ -45,7 +45,18 @@ class EpochKeys {
                                            std::span<const ControllerSignature> signatures);
   std::optional<DropCause> verify_mac(const Frame& frame);
 
+  /// A detector's call, which costs about two signature checks the first time.
+  bool derive_path_key(std::uint32_t substation);
+  /// Returns false, and appends nothing, unless derive_path_key has succeeded for the substation.
+  bool append_path_mac(std::uint32_t substation, Bytes& datagram) const;
+  /// A substation's call. It derives the key unless the detector has sent recently.
+  std::optional<DropCause> verify_path_mac(const Frame& frame);
+
  private:
+  using GroupKey = std::array<std::uint8_t, 16>;
+
+  /// Returns nullptr if this node shares no key with the peer.
+  const GroupKey* find_group_key(NodeId peer);
   /// Returns nullptr if this node shares no key with the peer.
   const SecretKey* find_mac_key(NodeId peer);
 
@@ -57,6 +68,13 @@ class EpochKeys {
   /// costs each datagram two more cache misses.
   std::vector<std::optional<SecretKey>> detector_mac_keys_;
   std::vector<std::optional<SecretKey>> substation_mac_keys_;
+  /// Indexed like PairKeys, and derived on first use.
+  std::array<std::vector<std::optional<GroupKey>>, 3> group_keys_;
+  /// A detector's, by substation.
+  std::vector<std::optional<SecretKey>> path_keys_;
+  /// A substation's latest, each with its detector.
+  std::array<std::optional<std::pair<std::uint32_t, SecretKey>>, 16> recent_path_keys_;
+  std::size_t next_path_key_index_ = 0;
   SignatureCache signed_;
   SignatureCache verified_;
 };

@@ -38,6 +38,7 @@ constexpr std::array<TypePolicy, std::variant_size_v<Message>> policies = {{
     {Scheme::signature, {true, true, false}},              // PowerReadings
     {Scheme::mac, {true, false, false}},                   // Endorsement
     {Scheme::signature, {true, false, false}},             // ManualShedNotice
+    {Scheme::mac, {true, false, false}},                   // FragmentRelay
 }};
 
 // A notice's times and table IDs travel as differences, which MessagePack stores in fewer bytes:
@@ -218,19 +219,22 @@ std::optional<Frame> split_frame(ByteView datagram, Role recipient) {
     return std::nullopt;
   }
   const bool is_report_notice = datagram[1] == report_notice_type;
-  const std::uint8_t type =
-      is_report_notice || datagram[1] == balance_notice_type ? event_notice_type : datagram[1];
+  const bool is_path_notice = datagram[1] == path_notice_type;
+  const std::uint8_t type = is_report_notice || is_path_notice || datagram[1] == balance_notice_type
+                                ? event_notice_type
+                                : datagram[1];
   if (type >= policies.size()) {
     return std::nullopt;
   }
   const NodeId sender{static_cast<Role>(datagram[3] % (1U << role_bit_count)),
                       static_cast<std::uint32_t>(datagram[4] << 8 | datagram[5])};
   const auto group_tag_count = static_cast<std::uint8_t>(datagram[3] >> role_bit_count);
-  const Scheme scheme = policies[type].get_scheme(recipient);
+  const Scheme scheme = is_path_notice ? Scheme::mac : policies[type].get_scheme(recipient);
   const std::size_t tag_size = group_tag_count > 0 ? group_tag_count * group_tag_size
                                                    : tag_sizes[static_cast<std::size_t>(scheme)];
   if (sender.role > Role::substation || datagram.size() < header_size + tag_size ||
-      (group_tag_count > 0 && (scheme != Scheme::mac || recipient != Role::controller))) {
+      (group_tag_count > 0 &&
+       (scheme != Scheme::mac || is_path_notice || recipient != Role::controller))) {
     return std::nullopt;
   }
   return Frame{type,
@@ -239,7 +243,8 @@ std::optional<Frame> split_frame(ByteView datagram, Role recipient) {
                datagram.first(datagram.size() - tag_size),
                datagram.last(tag_size),
                group_tag_count,
-               is_report_notice};
+               is_report_notice,
+               is_path_notice};
 }
 
 bool decode_body(const Frame& frame, Message& message) {

@@ -32,6 +32,8 @@ inline constexpr std::uint8_t event_notice_type = 0;
 inline constexpr std::uint8_t balance_notice_type = 128;
 /// Likewise, for a notice whose tag is the signature of its event: see protocol/signed_reports.hpp.
 inline constexpr std::uint8_t report_notice_type = 129;
+/// Likewise, for a detector's notice to one substation, whose tag is a MAC with their path key.
+inline constexpr std::uint8_t path_notice_type = 130;
 /// The most that one ReportOrigin adds to a datagram, with the list's own header.
 inline constexpr std::size_t max_origin_size = 75;
 inline constexpr std::uint8_t peer_packet_type = 11;
@@ -52,6 +54,8 @@ struct Frame {
   std::uint8_t group_tag_count = 0;
   /// The header has report_notice_type.
   bool is_report_notice = false;
+  /// The header has path_notice_type.
+  bool is_path_notice = false;
 
   ByteView get_body() const;
 };

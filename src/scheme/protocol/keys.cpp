@@ -70,6 +70,23 @@ SecretKey derive_pair_key(const SecretKey& node_secret, std::uint32_t controller
   return derive_key(node_secret, "ras-pair", controller);
 }
 
+SecretKey derive_group_tag_key(const SecretKey& pair_key) {
+  return derive_key(pair_key, "ras-tags", 0);
+}
+
+std::optional<SecretKey> agree_path_key(const SigningKeyPair& own, const PublicKey& peer,
+                                        std::uint32_t detector, std::uint32_t substation) {
+  SecretKey own_scalar;
+  PublicKey peer_point;
+  SecretKey shared_secret;
+  if (crypto_sign_ed25519_sk_to_curve25519(own_scalar.data(), own.secret_key.data()) != 0 ||
+      crypto_sign_ed25519_pk_to_curve25519(peer_point.data(), peer.data()) != 0 ||
+      crypto_scalarmult(shared_secret.data(), own_scalar.data(), peer_point.data()) != 0) {
+    return std::nullopt;
+  }
+  return derive_key(shared_secret, "ras-path", std::uint64_t{detector} << 32U | substation);
+}
+
 SecretKey derive_storage_key(const SecretKey& node_secret) {
   return derive_key(node_secret, "ras-file", 0);
 }

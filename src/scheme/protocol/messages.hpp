@@ -528,6 +528,27 @@ struct TableFragment {
              signer, cosignatures)
 };
 
+/// Consecutive nodes of one role.
+struct NodeRange {
+  std::uint16_t first = 0;
+  std::uint16_t count = 0;
+
+  auto operator<=>(const NodeRange&) const = default;
+  RAS_FIELDS(first, count)
+};
+
+/// Leader to a detector, on a network without multicast: send the fragment to these nodes.
+struct FragmentRelay {
+  static constexpr std::size_t max_recipient_count = 256;
+
+  TableFragment fragment;
+  std::uint8_t plane = 0;
+  Role role = Role::substation;
+  std::vector<NodeRange> recipients;
+
+  RAS_FIELDS(fragment, plane, role, recipients)
+};
+
 /// The fragments of a section that the requester lacks; all of them if indices is empty.
 struct SectionRequest {
   std::uint32_t section = 0;
@@ -644,9 +665,9 @@ struct ManualShedNotice {
 };
 
 /// The index of an alternative is its wire type: append only.
-using Message =
-    std::variant<EventNotice, Telemetry, Confirmation, Acknowledgement, BreakerOrder, TestOrder,
-                 Heartbeat, TimeReply, Settlement, TableFragment, TableRequest, PeerPacket,
-                 DetectorTimeReply, LossHistory, PowerReadings, Endorsement, ManualShedNotice>;
+using Message = std::variant<EventNotice, Telemetry, Confirmation, Acknowledgement, BreakerOrder,
+                             TestOrder, Heartbeat, TimeReply, Settlement, TableFragment,
+                             TableRequest, PeerPacket, DetectorTimeReply, LossHistory,
+                             PowerReadings, Endorsement, ManualShedNotice, FragmentRelay>;
 
 }  // namespace ras

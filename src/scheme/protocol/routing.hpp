@@ -42,6 +42,8 @@ struct UnicastTargets {
   std::vector<FeederId> added_feeders;
   /// The entry if the largest other contingencies have also occurred, unknown to the sender.
   std::vector<FeederId> likely_feeders;
+  /// Those of the units that the event trips.
+  std::vector<SubstationId> unit_substations;
 };
 
 /// One round of an event's copies, on a network without multicast.
@@ -60,6 +62,8 @@ struct OutgoingMessage {
   Planes planes = Planes::both;
   /// Only on the notices of a detector without multicast.
   std::optional<UnicastRound> unicast_round;
+  /// Only on a TableFragment. If it is not empty, it replaces destination.
+  std::vector<NodeId> recipients;
 };
 
 inline TrafficClass get_traffic_class(const Message& message) {

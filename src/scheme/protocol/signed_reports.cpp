@@ -58,6 +58,21 @@ void seal_reports(NodeId self, std::uint8_t key_epoch, EpochKeys& keys, const Me
   datagram.insert(datagram.end(), tag->begin(), tag->end());
 }
 
+void complete_path_notice(NodeId self, const Message& notice, Bytes& datagram) {
+  datagram[1] = path_notice_type;
+  std::vector<std::optional<ReportOrigin>> origins;
+  for_each_report(notice, [&](const EventRecord& record) {
+    const bool is_relayed = record.origin && record.origin->signature && !is_author(self, record);
+    origins.push_back(is_relayed ? record.origin : std::nullopt);
+  });
+  while (!origins.empty() && !origins.back()) {
+    origins.pop_back();
+  }
+  if (!origins.empty()) {
+    append_origins(origins, datagram);
+  }
+}
+
 ReportVerifier::ReportVerifier(NodeId self) : self_(self) {
   statement_.reserve(2 * max_datagram_size);
 }

@@ -17,6 +17,10 @@ using EpochMap = std::map<std::uint8_t, EpochKeys>;
 void seal_reports(NodeId self, std::uint8_t key_epoch, EpochKeys& keys, const Message& message,
                   Bytes& datagram);
 
+/// Gives a notice's header and body path_notice_type, and the signatures of the records that others
+/// have made. The MAC covers the sender's own, since a substation relays none.
+void complete_path_notice(NodeId self, const Message& notice, Bytes& datagram);
+
 /// Does not allocate.
 class ReportVerifier {
  public:

@@ -78,7 +78,8 @@ class NodeDriver {
  private:
   void deliver_input(const Message& message) {
     const auto* const notice = std::get_if<EventNotice>(&message);
-    const auto* const fragment = std::get_if<TableFragment>(&message);
+    const auto* const relay = std::get_if<FragmentRelay>(&message);
+    const auto* const fragment = relay ? &relay->fragment : std::get_if<TableFragment>(&message);
     if (encode(message).size() + min_envelope_size <= max_datagram_size &&
         (!fragment || has_valid_proof(*fragment)) &&
         (!notice || !node_.drop_if_redundant(*notice, now_))) {

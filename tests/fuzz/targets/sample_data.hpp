@@ -17,7 +17,7 @@ const GridModel& get_sample_grid();
 /// One zone, ten feeders and three contingencies.
 ArmingTable make_sample_table();
 TableId make_sample_table_id(Version version);
-/// One or more of each type but TableFragment.
+/// One or more of each type but TableFragment and FragmentRelay.
 std::vector<Message> make_sample_messages();
 KeyRing make_sample_keys(NodeId node);
 

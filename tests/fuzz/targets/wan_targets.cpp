@@ -63,6 +63,7 @@ std::vector<Bytes> make_envelope_seeds() {
   controller_side.sign_fragments(fragments);
   std::vector<Message> messages = make_sample_messages();
   messages.insert(messages.end(), fragments.begin(), fragments.end());
+  messages.emplace_back(FragmentRelay{fragments.front(), 1, Role::substation, {{0, 2}}});
   std::vector<Bytes> seeds;
   for (const Message& message : messages) {
     const bool is_report =

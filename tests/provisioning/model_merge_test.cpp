@@ -99,7 +99,7 @@ GridModel make_transformer_grid(SubstationId load_substation) {
 std::array<Complex, 2> solve_second_branch_mva(const GridModel& model) {
   const Topology topology(model);
   const AcInputs inputs(model, topology, std::vector{80.0}, std::vector{80.0});
-  return AcPowerFlow(model, topology).solve(inputs).value().flows_mva[1];
+  return AcPowerFlow(model).solve(inputs).value().flows_mva[1];
 }
 
 TEST(ModelMatch, ATransformerWithExchangedWindingsKeepsItsDirectionAndHasTheFilesFlows) {

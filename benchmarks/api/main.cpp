@@ -6,6 +6,7 @@
 #include "admin/provisioning/inventory.hpp"
 #include "base/errors.hpp"
 #include "base/scheduling.hpp"
+#include "base/time_units.hpp"
 #include "tests/support/api_fixture.hpp"
 
 namespace ras {
@@ -153,7 +154,7 @@ void time_command_under_load(ApiFixture& fixture, const std::string& path, int r
     client.post("/api/v1/manual-sheds", {{"load_mw", 50}});
     samples.add_since(start);
   }
-  const double elapsed_s = (read_monotonic_clock() - first_start) / 1.0s;
+  const double elapsed_s = to_seconds(read_monotonic_clock() - first_start);
   samples.print(fmt::format("shed beside {} readers of {}{}", reader_count, path.substr(7),
                             does_reader_reconnect ? ", reconnecting" : ""));
   fmt::print("  reads each second: {:.0f} served, {:.0f} refused\n", served_count / elapsed_s,

@@ -161,10 +161,12 @@ std::deque<OutgoingMessage> plan_unicast_push(std::span<const TableFragment> fra
         const auto forwarder = max_range_count > 0
                                    ? rotations[plane].assign_block(earlier_count - indices.size())
                                    : std::nullopt;
-        messages.push_back(forwarder
-                               ? OutgoingMessage{Destination::to_node({Role::detector, *forwarder}),
-                                                 std::move(relay)}
-                               : expand_relay(std::move(relay)));
+        if (forwarder) {
+          messages.push_back(
+              {Destination::to_node({Role::detector, *forwarder}), std::move(relay)});
+        } else {
+          messages.push_back(expand_relay(std::move(relay)));
+        }
       }
     }
   }

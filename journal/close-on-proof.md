@@ -89,4 +89,14 @@ load, and were not fitted to measurements. Loads in the hour after a reclose are
 That is the cost: on a small grid, a feeder of over 2% of the load must be forced. The second row also showed that the large feeders were refused only because
 they had waited, so a feeder that needs a step of its own now goes first.
 
+**A swing made the steps too large.** The trend is the median of five slopes of 100 ms, from whichever meters report first, so a swing of 0.2 Hz reads as a
+recovery of up to 1 Hz/s. With such a swing, 31 of 36 simulated restorations of 60 s made the frequency loop shed, and 9 went under the first stage.
+
+| option | result |
+| --- | --- |
+| The mean of the zones, as the centre of inertia | Not built. It cancels the simulator's swing exactly, and a real one only in part. |
+| No step while the meters disagree | Not built. An island or one zone's bad meters would stop every restoration. |
+| The worse of the trend and a line through the last 5 s | Over a whole period the two err in opposite directions. One run still shed: a real rise was in the window. |
+| **That, and no credit for a recovery while the residual exceeds 0.04 Hz** | Chosen. None of the 36 shed. They closed 262 feeders, and 355 with no swing (366 before). |
+
 The check of ratings and reserve keeps the expected load: with the bound, a lost line would hold most restorations for good.

@@ -50,6 +50,23 @@ void expect_no_stage(SimulatedRun& run) {
   }
 }
 
+// A noisy import reports its return, which ends the first restoration.
+TEST(SteppedRestoration, SwingDoesNotEnlargeTheSteps) {
+  for (const double period_s : {0.8, 1.7, 3.3}) {
+    SCOPED_TRACE(period_s);
+    auto run = simulate_restoration(40, fmt::format(R"(
+  {{at_s = 0, action = "set_meters", frequency_filter_ms = 100, frequency_noise_hz = 0.01}},
+  {{at_s = 9, action = "restore", repeat = false}},
+  {{at_s = 5.2, action = "oscillate", amplitude_hz = 0.2, period_s = {}, duration_s = 400}},)",
+                                                    period_s));
+    EXPECT_THAT(list_close_times_s(run), testing::Not(testing::IsEmpty()));
+    EXPECT_EQ(count_operations(run, "cause", "frequency_loop"), 0);
+    for (const auto& sample : run.records["frequency"]) {
+      ASSERT_GT(sample.at("frequency_hz"), 49.1);
+    }
+  }
+}
+
 // A step is about 30 MW, which the cold-load pickup of a feeder of over 20 MW soon exceeds.
 TEST(SteppedRestoration, OneRequestClosesEveryFeederThatFitsAStepAndTripsNoStage) {
   auto run = simulate_restoration(240);

@@ -75,6 +75,42 @@ std::optional<FrequencyTrend> FrequencyMeter::compute_trend(const FrequencyModel
   return trend;
 }
 
+std::optional<FrequencyFit> FrequencyMeter::fit_trend(const FrequencyModel& model, TimePoint now,
+                                                      Duration window) const {
+  std::vector<std::pair<double, double>> points;
+  for (const Bin& bin : bins_) {
+    if (bin.sample_count == 0) {
+      continue;
+    }
+    const auto [frequency_hz, time] = find_median(bin.samples, bin.sample_count);
+    if (time > now - window && time <= now) {
+      points.emplace_back(to_seconds(time - now), model.nominal_hz - frequency_hz);
+    }
+  }
+  if (points.empty() ||
+      std::ranges::max(points).first - std::ranges::min(points).first < to_seconds(window) / 2) {
+    return std::nullopt;
+  }
+  const auto compute_mean = [&](const auto& get_term) {
+    double sum = 0;
+    for (const auto& [time_s, drop_hz] : points) {
+      sum += get_term(time_s, drop_hz);
+    }
+    return sum / static_cast<double>(points.size());
+  };
+  const double mean_s = compute_mean([](double time_s, double) { return time_s; });
+  FrequencyFit fit;
+  fit.drop_rate_hz_per_s =
+      compute_mean([&](double time_s, double drop_hz) { return (time_s - mean_s) * drop_hz; }) /
+      compute_mean([&](double time_s, double) { return (time_s - mean_s) * time_s; });
+  fit.drop_hz = compute_mean(
+      [&](double time_s, double drop_hz) { return drop_hz - fit.drop_rate_hz_per_s * time_s; });
+  fit.residual_hz = std::sqrt(compute_mean([&](double time_s, double drop_hz) {
+    return std::pow(drop_hz - fit.drop_hz - fit.drop_rate_hz_per_s * time_s, 2);
+  }));
+  return fit;
+}
+
 std::optional<TimePoint> FrequencyMeter::find_time_below(const FrequencyModel& model,
                                                          double threshold_hz, TimePoint since,
                                                          TimePoint until) const {

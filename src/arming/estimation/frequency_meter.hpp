@@ -4,6 +4,15 @@
 
 namespace ras {
 
+/// A straight line through the measured drops below the nominal frequency.
+struct FrequencyFit {
+  /// At the end of the window.
+  double drop_hz = 0;
+  double drop_rate_hz_per_s = 0;
+  /// The root mean square of the measurements' distances from the line.
+  double residual_hz = 0;
+};
+
 /// The recent course of the frequency, from the samples of all substations. The present value
 /// alone does not show how far an earlier shed will still raise it.
 class FrequencyMeter {
@@ -13,6 +22,10 @@ class FrequencyMeter {
   /// Absent if too few samples are younger than max_age.
   std::optional<FrequencyTrend> compute_trend(const FrequencyModel& model, TimePoint now,
                                               Duration max_age) const;
+  /// By least squares over the window that ends at now. It is slower than compute_trend, but
+  /// averages a swing. Absent if the samples span less than half of the window.
+  std::optional<FrequencyFit> fit_trend(const FrequencyModel& model, TimePoint now,
+                                        Duration window) const;
   /// When the latest excursion below threshold_hz in [since, until] began. The frequency is
   /// extrapolated from the latest samples to until.
   std::optional<TimePoint> find_time_below(const FrequencyModel& model, double threshold_hz,

@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <numeric>
+#include <ranges>
 
 #include "arming/analysis/surplus_limit.hpp"
 #include "base/time_units.hpp"
@@ -14,6 +15,10 @@ namespace {
 constexpr Duration max_transducer_lag = 700ms;
 /// Earlier steps and losses no longer matter once the frequency stays within this drop.
 constexpr double max_settled_drop_hz = 0.1;
+/// The longest period of a swing between zones.
+constexpr Duration swing_period = 5s;
+/// Measurements that are further from a straight line can hide the effect of a step.
+constexpr double max_steady_residual_hz = 0.04;
 
 /// When the value of any working frequency meter last changed. Absent if none works. A meter's
 /// first value after a restart or a gap counts as a change only with is_first_value_counted.
@@ -62,6 +67,35 @@ void add_pickup(TimePoint time, double load_mw, const GridModel& model, GridSnap
 double get_max_final_drop_hz(const FrequencyModel& frequency) {
   return frequency.nominal_hz -
          std::midpoint(frequency.security_limit_hz, frequency.get_first_stage_hz());
+}
+
+/// The snapshot with the worse of its trend and the mean one of a swing's period. A swing or noise
+/// can make the first look like a recovery. Absent if neither shows the latest step reliably.
+std::optional<GridSnapshot> assume_worse_trend(const ControllerContext& context,
+                                               GridSnapshot snapshot) {
+  const auto fit = context.telemetry.get_frequency_meter().fit_trend(context.model.frequency,
+                                                                     snapshot.time, swing_period);
+  if (!fit) {
+    return snapshot;
+  }
+  const auto has_just_closed = [&](FeederId feeder) {
+    return context.estimator.breakers.get_reclose_time(feeder) + max_transducer_lag >
+           snapshot.time - swing_period;
+  };
+  const bool is_unsteady = fit->residual_hz > max_steady_residual_hz;
+  if (is_unsteady && std::ranges::any_of(std::views::keys(context.state.get_ledger().get_entries()),
+                                         has_just_closed)) {
+    return std::nullopt;
+  }
+  FrequencyTrend trend = estimate_frequency_trend(context.model, snapshot);
+  trend.drop_hz = std::max(trend.drop_hz, fit->drop_hz);
+  trend.drop_rate_hz_per_s = std::max(trend.drop_rate_hz_per_s, fit->drop_rate_hz_per_s);
+  if (is_unsteady) {
+    trend.drop_hz = std::max(trend.drop_hz, 0.0);
+    trend.drop_rate_hz_per_s = std::max(trend.drop_rate_hz_per_s, 0.0);
+  }
+  snapshot.frequency_trend = trend;
+  return snapshot;
 }
 
 }  // namespace
@@ -113,6 +147,10 @@ std::vector<FeederId> select_pickup_step(const ControllerContext& context,
   if (candidates.empty() || (snapshot.has_recent_loss && !snapshot.frequency_trend)) {
     return {};
   }
+  const std::optional<GridSnapshot> assumed = assume_worse_trend(context, snapshot);
+  if (!assumed) {
+    return {};
+  }
   // The zones that are shed last are restored first. Large feeders need the large first step.
   const auto& priorities = context.get_history().settings.back()->settings.zone_priorities;
   std::ranges::stable_sort(candidates, std::greater{}, [&](FeederId feeder) {
@@ -124,11 +162,11 @@ std::vector<FeederId> select_pickup_step(const ControllerContext& context,
   for (const FeederId feeder : candidates) {
     candidates_mw += std::max(0.0, load_mw[feeder]);
   }
-  const double final_mw = compute_max_pickup_mw(model, snapshot, get_max_final_drop_hz(frequency));
+  const double final_mw = compute_max_pickup_mw(model, *assumed, get_max_final_drop_hz(frequency));
   const double max_mw =
       candidates_mw < final_mw
           ? final_mw
-          : compute_max_pickup_mw(model, snapshot,
+          : compute_max_pickup_mw(model, *assumed,
                                   frequency.nominal_hz - frequency.security_limit_hz);
   std::vector<FeederId> selected;
   double selected_mw = 0;
@@ -138,7 +176,7 @@ std::vector<FeederId> select_pickup_step(const ControllerContext& context,
            (load_mw[feeder] < final_mw || load_mw[feeder] >= max_feeder_mw);
   });
   if (single != candidates.end() &&
-      compute_max_pickup_mw(model, snapshot, max_settled_drop_hz) > 0) {
+      compute_max_pickup_mw(model, *assumed, max_settled_drop_hz) > 0) {
     selected = {*single};
     selected_mw = load_mw[*single];
     candidates.clear();

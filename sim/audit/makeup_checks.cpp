@@ -80,11 +80,14 @@ void check_makeup(const Audit& audit, const Makeup& makeup) {
       run.sum_underfrequency_mw({makeup.sheds.front().loss->time, makeup.commands.to + 100ms}) +
       run.sum_opened_mw("frequency_loop",
                         {makeup.sheds.front().loss->time, makeup.commands.to - measurement_age});
-  double open_mw = std::max(0.0, backstop_mw - sum_other_shortfalls_mw(audit, makeup));
+  double open_mw = 0;
+  // A replacement on an earlier version also served the losses that the episode does not carry.
+  double shared_mw = backstop_mw;
   double load_error_mw = 0;
   for (const ExpectedShed& shed : makeup.sheds) {
     for (const Command* const trip : shed.replacements) {
-      open_mw += trip->time <= makeup.commands.to ? trip->load_mw : 0;
+      (shed.table == &table ? open_mw : shared_mw) +=
+          trip->time <= makeup.commands.to ? trip->load_mw : 0;
     }
     for (const Command* const trip : run.trips[shed.loss->index]) {
       // The order cannot have counted a trip that came with it or after it.
@@ -97,6 +100,7 @@ void check_makeup(const Audit& audit, const Makeup& makeup) {
       }
     }
   }
+  open_mw += std::max(0.0, shared_mw - sum_other_shortfalls_mw(audit, makeup));
   const auto has_missed = [&](const ExpectedShed& shed) {
     return has_missed_target(run, makeup, shed);
   };

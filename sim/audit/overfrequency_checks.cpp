@@ -70,6 +70,19 @@ Excuse find_surplus_excuse(const Audit& audit, const Outcome& outcome, bool has_
   return excuse;
 }
 
+/// When a supply that was shed for returned with no redispatch. The whole shed is a surplus from
+/// then on, whatever its size, and only the reclose can end that.
+TimePoint find_supply_return(const RunRecords& run, Interval interval) {
+  TimePoint returned_at = interval.to;
+  for (const Loss& loss : run.losses) {
+    if (loss.returned_at < loss.restored_at && interval.contains(loss.returned_at) &&
+        !run.trips[loss.index].empty()) {
+      returned_at = std::min(returned_at, loss.returned_at);
+    }
+  }
+  return returned_at;
+}
+
 void check_outcome(const Audit& audit, const Outcome& outcome, Interval interval,
                    bool has_reclose) {
   const RunRecords& run = audit.run;
@@ -103,9 +116,10 @@ void check_overfrequency(const Audit& audit) {
     const Interval interval{outcome->losses.front()->time, outcome + 1 == run.outcomes.end()
                                                                ? TimePoint::max()
                                                                : outcome[1].losses.front()->time};
-    check_outcome(audit, *outcome, interval,
-                  std::ranges::any_of(reclose_times,
-                                      [&](TimePoint time) { return interval.contains(time); }));
+    const Interval outage{interval.from, find_supply_return(run, interval)};
+    check_outcome(
+        audit, *outcome, interval,
+        std::ranges::any_of(reclose_times, [&](TimePoint time) { return outage.contains(time); }));
   }
 }
 

@@ -53,6 +53,43 @@ above, and seeds that had been used for tuning. The allowances and two limits of
 - **A steeper taper by priority,** from 1.7 to 0.3, put 5 of 40 runs with dead substations under the stage, against 3 with none. The table has already opened the first shares.
 - **Ideal meters.** A constant value is a retransmission, so the last sample can be minutes old. Two bugs came from that, and no noisy run showed either.
 
+## Shedding at the last scan
+
+The loop as described so far shed 143 MW for a loss of 106, and shed for swings of 0.5 Hz. Its constants had been tuned on a few dozen full simulations. A model of the plant alone, with
+the product's estimator in every substation, plays 1,000 runs in under a second, and gave the same rates as the simulator. Its traces showed three causes.
+
+1. **Rounding.** A substation's part is about half a feeder, and twenty roundings added up to 15 MW or more. The window between too little and too much is 30 to 45 MW on that grid.
+2. **Second sheds** came from two samples, and were multiplied by 2.5. One phase jump after a sufficient shed opened 168 MW more, for a loss of 76.
+3. **It shed as soon as the excess was proved,** although most falls leave several more scans. A swing shows itself in those.
+
+Of 480 model runs each, on grids of 20 and 60 substations. Each row includes the ones above it. The first two rows are scaled from 600 runs.
+
+| change | more than lost: ideal meters | more than lost: swing and jumps | above 51 Hz: the same | sheds for a 0.5 Hz swing | under 48.8 Hz: dead substations |
+| --- | --- | --- | --- | --- | --- |
+| Before | 81 | 256 | 50 | 103 | 58 |
+| One order of feeders in each zone | 22 | 248 | 50 | 104 | 57 |
+| A second shed needs two falling slopes | 23 | 170 | 5 | 106 | 58 |
+| A second shed waits for the last scan | 23 | 136 | 5 | 106 | 58 |
+| So does the first, with smaller allowances and a higher target | 6 | 83 | 5 | 8 | 72 |
+| The margin on a quiet meter from 0.22 to 0.15 Hz | 3 | 92 | 5 | 10 | 61 |
+| The allowance of a second shed is measured | not run | 92 | 5 | not run | 59 |
+
+The last three rows are halved from 960 runs, on other seeds. The smaller margin was the surprise: with the last-scan rule it caused no shed in 3,000 runs with correct entries and swings of 0.2 Hz,
+and an unreported second loss went under the first stage in 24% of runs, against 42%. The measured allowance cut the runs with dead substations that shed more than was lost from 28 to 9 of 960.
+
+| what failed | result |
+| --- | --- |
+| Extrapolating the curvature too | Sheds for a 0.5 Hz swing fell from 13 to 3, but real falls under a swing went below the stage in 68 runs, not 40. |
+| That, waiting until the first stage itself, and no margin in the target | Runs with dead substations went under it in 147 cases, not 60. |
+| A margin of 0.12 Hz, or half of the integral | 10 and 7 sheds in 3,000 runs with correct entries. |
+| No correction for the meter's filter | With filters of up to 500 ms, 157 of 960 runs passed 51 Hz, not 71. |
+| A controller's notice of the mean frequency, as a restraint | Not built. It arrives 400 ms late, and the loop must work with no controller. |
+
+A swing that really takes the local frequency to the first stage cannot be told from a deficit there. With a filter of 500 ms the true frequency is under the stage before the meter picks up.
+
+The audit now bounds the loop's MW by the deficit that it infers from the true frequency. It no longer blames a shed for a reclose that follows the return of the lost supply: 48 of 100 `disturbed` seeds
+failed that way, and no amount could have avoided it.
+
 ## The default's make-up
 
 Its slope rule, its replacement of shares and its exclusions for disarmed supplies, gains and caps are deleted. The loop sheds for those settings too, as the stages would a second later.

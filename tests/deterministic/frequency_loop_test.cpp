@@ -65,14 +65,25 @@ TEST(FrequencyLoop, ShedsForAHeadroomThatATableHasGrantedAgain) {
   {at_s = 6.5, action = "trip", contingencies = [1]})");
 }
 
-TEST(FrequencyLoop, LargeSwingAfterACorrectEntryShedsNothing) {
-  SimulatedRun run = simulate_small_scenario(R"(
+double simulate_loop_mw_in_large_swing(int contingency, double period_s, int duration_s) {
+  SimulatedRun run = simulate_small_scenario(fmt::format(R"(
 duration_s = 10
 step = [
-  {at_s = 3, action = "trip", contingencies = [0]},
-  {at_s = 3, action = "oscillate", amplitude_hz = 0.5, period_s = 2.5, duration_s = 8},
-])");
-  EXPECT_KNOWN_BUG(run.findings.physical_outcome.shed_mw["frequency_loop"] == 0);
+  {{at_s = 3, action = "trip", contingencies = [{}]}},
+  {{at_s = 3, action = "oscillate", amplitude_hz = 0.5, period_s = {}, duration_s = {}}},
+])",
+                                                         contingency, period_s, duration_s));
+  return run.findings.physical_outcome.shed_mw["frequency_loop"];
+}
+
+TEST(FrequencyLoop, LargeSwingAfterACorrectEntryShedsNothing) {
+  for (const double period_s : {0.7, 1.5, 2.5, 5.0}) {
+    EXPECT_EQ(simulate_loop_mw_in_large_swing(0, period_s, 8), 0) << period_s;
+  }
+}
+
+TEST(FrequencyLoop, SwingThatReachesTheFirstStageShedsNothing) {
+  EXPECT_KNOWN_BUG(simulate_loop_mw_in_large_swing(1, 3.5, 60) == 0);
 }
 
 TEST(FrequencyLoop, ShedsNoMoreThanAnUnreportedLoss) {
@@ -91,8 +102,19 @@ step = [
         std::max(max_ratio, run.findings.physical_outcome.sum_shed_mw() /
                                 run.records["detections"].at(0).at("power_mw").get<double>());
   }
-  EXPECT_LT(max_ratio, 1.4);
-  EXPECT_KNOWN_BUG(max_ratio <= 1);
+  EXPECT_LE(max_ratio, 1);
+}
+
+TEST(FrequencyLoop, ShedsNoMoreThanAnUnreportedLossOnASlowFilter) {
+  SimulatedRun run = simulate_small_scenario(R"(
+duration_s = 10
+step = [
+  {at_s = 0, action = "set_meters", frequency_noise_hz = 0.002, frequency_filter_ms = 500},
+  {at_s = 2.8, action = "kill", nodes = "detectors"},
+  {at_s = 3, action = "trip", contingencies = [0]},
+])");
+  const double lost_mw = run.records["detections"].at(0).at("power_mw");
+  EXPECT_KNOWN_BUG(run.findings.physical_outcome.sum_shed_mw() <= lost_mw);
 }
 
 TEST(FrequencyLoop, ShedsForTargetsThatAreCutOffWhileNoControllerRuns) {

@@ -48,7 +48,7 @@ step = [
               run.records["episodes"].at(0).at("tripped_mw").get<double>(), 1);
   const double lost_mw = run.records["detections"].back().at("power_mw");
   const double loop_mw = outcome.shed_mw["frequency_loop"];
-  EXPECT_KNOWN_BUG(loop_mw <= lost_mw);
+  EXPECT_LE(loop_mw, lost_mw);
   expect_no_replacement(std::move(run));
 }
 
@@ -215,10 +215,9 @@ TEST(Relief, OverloadThatEndsOver700MsBeforeTheTripsGetsNone) {
 // Load that had closed since the table's snapshot once allowed 66 MW for an entry of 41.
 TEST(Relief, StaysWithinTheEntryInARandomScenario) {
   SimulatedRun run = simulate_scenario(parse_scenario(generate_scenario(31013, FaultMix::broad)));
-  for (const auto* const rule : {"P5 upper bound", "P5 relief bound"}) {
+  for (const auto* const rule : {"P5 upper bound", "P5 relief bound", "P5 make-up bound"}) {
     EXPECT_EQ(run.findings.rules[rule].violated, 0) << rule;
   }
-  EXPECT_KNOWN_BUG(run.findings.rules["P5 make-up bound"].violated == 0);
   EXPECT_GT(run.findings.rules["P5 upper bound"].checked, 0);
 }
 

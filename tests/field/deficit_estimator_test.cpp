@@ -122,6 +122,15 @@ TEST_F(DeficitEstimatorTest, ShedsOnceIfAFilteredMeterStillFalls) {
   EXPECT_EQ(list_sheds(get_drop_hz).size(), 1);
 }
 
+TEST_F(DeficitEstimatorTest, PhaseJumpAfterAShedThatStoppedTheFallIsNoSecondDeficit) {
+  const double shed_s = list_sheds(make_fall(80)).at(0).time_s;
+  const auto get_drop_hz = [&](double time_s) {
+    const bool is_in_jump = time_s > shed_s + 0.7 && time_s < shed_s + 0.9;
+    return make_fall(80)(std::min(time_s, shed_s + 0.1)) + (is_in_jump ? 0.3 : 0);
+  };
+  EXPECT_EQ(list_sheds(get_drop_hz).size(), 1);
+}
+
 TEST_F(DeficitEstimatorTest, IgnoresAWrongOrStuckSample) {
   EXPECT_THAT(list_sheds([](double time_s) { return time_s < 0.2 ? 0.99 : time_s / 100; }),
               IsEmpty());

@@ -30,7 +30,7 @@ class FrequencyLoopTest : public SubstationTest {
 
   /// With feeders so small that each fall opens one.
   void use_small_feeders() {
-    restart_on_default({}, 0.5F);
+    restart_on_default({}, 0.5F, 500);
     advance_to(now + 3s);
   }
 };
@@ -52,12 +52,12 @@ TEST_F(FrequencyLoopTest, ShedsForADisarmedLoss) {
 TEST_F(FrequencyLoopTest, SparesAProtectedFeeder) {
   TableHeader header;
   header.protected_feeders = {0};
-  restart_on_default(header, 0.5F);
+  restart_on_default(header, 0.5F, 500);
   EXPECT_THAT(report_fall(), ElementsAre("1 frequency_loop 0 none"));
 }
 
 TEST_F(FrequencyLoopTest, WrongMeterOpensAtMostTheShare) {
-  restart_on_default({}, 1);
+  restart_on_default({}, 1, 1'000);
   std::size_t open_count = 0;
   for (int fall = 0; fall < 30; ++fall) {
     open_count += report_fall().size();

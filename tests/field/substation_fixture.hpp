@@ -38,7 +38,8 @@ class SubstationTest : public FieldFixture {
 
   /// With no table, and a stored default. Its share is the summed loss from 30 to 38 MW.
   /// Contingency 0 is a unit of 34 MW at nominal load, and 1 is a line with a quota of 1 to 3 MW.
-  void restart_on_default(const TableHeader& header = {}, float load_mw = 2) {
+  void restart_on_default(const TableHeader& header = {}, float load_mw = 2,
+                          std::int32_t nominal_kw = 2'000) {
     DefaultCommon common{
         layout.feeder_count, 1, 10'000, 500'000, 700, 1100, 50'000, 30'000, 60'000};
     common.contingencies = {{.loss_permille = 1000,
@@ -61,7 +62,7 @@ class SubstationTest : public FieldFixture {
     common.secure_deficit_kw = 6'000;
     DefaultSubstation substation{0, 20'000, 8'000, 500, {}, {{1, {1'000, 3'000}}}};
     for (FeederId feeder = 0; feeder < 9; ++feeder) {
-      substation.feeders.push_back({feeder, 2'000});
+      substation.feeders.push_back({feeder, nominal_kw});
     }
     TableImage image{.header = header};
     image.id.snapshot_time = TimePoint(1s);

@@ -126,9 +126,22 @@ class SlowMeterTest : public testing::Test {
   Duration now_ = 1s;
 };
 
-TEST_F(SlowMeterTest, OneImpossibleScanTripsNothing) {
+// The waiver arms the stages on any meter, so only the wait for a second scan can prevent the trip.
+TEST_F(SlowMeterTest, OneImpossibleScanTripsNothingAndASecondOneTrips) {
+  for (const double frequency_hz : {48.7, 47.9}) {
+    start_meter(300ms, true);
+    publish_scan(frequency_hz);
+    publish_scan(50);
+    EXPECT_THAT(trip_delays, testing::IsEmpty()) << frequency_hz;
+    publish_scan(frequency_hz);
+    publish_scan(frequency_hz - 0.001);
+    EXPECT_TRUE(trip_delays.contains(0)) << frequency_hz;
+  }
+}
+
+TEST_F(SlowMeterTest, ImpossibleStepTripsNothingWithoutAWaiver) {
   for (const auto& [interval, frequency_hz] :
-       {std::pair(300ms, 48.7), {500ms, 48.7}, {500ms, 47.9}, {1000ms, 47.9}}) {
+       {std::pair(500ms, 48.7), {500ms, 47.9}, {1000ms, 47.9}}) {
     start_meter(interval);
     publish_scan(frequency_hz);
     publish_scan(50);

@@ -44,6 +44,7 @@ bool DefaultEngine::adopt(const TableImage& image) {
   if (!zone || zone->zone != zone_id) {
     return false;
   }
+  loop_share_ = LoopShare(*common, *zone, substation_id_);
   const auto own =
       std::ranges::find(zone->substations, substation_id_, &DefaultSubstation::substation);
   substation_ = own == zone->substations.end() ? DefaultSubstation{} : std::move(*own);
@@ -309,7 +310,9 @@ std::span<const FeederId> DefaultEngine::select_replacements(const CommandedTrip
 std::span<const FeederId> DefaultEngine::select_load(std::int64_t load_kw, std::int64_t& carry_kw) {
   selection_.clear();
   measure_loads();
+  const std::int32_t share_rounding = std::exchange(substation_.rounding_permille, 500);
   select_default_feeders(substation_, {.share_kw = load_kw}, load_kw_, carry_kw, selection_);
+  substation_.rounding_permille = share_rounding;
   return selection_;
 }
 

@@ -2,6 +2,7 @@
 
 #include "field/substation/breaker_bank.hpp"
 #include "field/substation/default_history.hpp"
+#include "field/substation/loop_share.hpp"
 #include "scheme/protocol/table_fragments.hpp"
 #include "scheme/table/default_rule.hpp"
 
@@ -46,11 +47,12 @@ class DefaultEngine {
   /// The feeders that replace one whose trip for a quota has failed. It passes over the feeders
   /// that were commanded for the events from the time since.
   std::span<const FeederId> select_replacements(const CommandedTrip& failed, TimePoint since);
-  /// The feeders for load_kw, rounded as a share is. It updates carry_kw, and counts no loss.
+  /// The feeders for load_kw, rounded to the nearest. It updates carry_kw, and counts no loss.
   std::span<const FeederId> select_load(std::int64_t load_kw, std::int64_t& carry_kw);
 
   /// The share in the default itself, before any gap; empty if the zone's cap has no room for it.
   StackInterval get_planned_share() const;
+  const LoopShare& get_loop_share() const { return loop_share_; }
   /// The supply that the event has lost; 0 for a line, or if the settings shed nothing for it.
   std::int64_t compute_lost_supply_kw(const EventRecord& event) const;
   /// The load that the trip measured, or else the feeder's nominal load; 0 if it is not listed.
@@ -87,6 +89,7 @@ class DefaultEngine {
   /// As in the default. common_ and substation_ have history_.interval instead, if that is present.
   StackInterval original_interval_;
   std::vector<DefaultQuota> original_quotas_;
+  LoopShare loop_share_;
   DefaultCommon common_;
   DefaultSubstation substation_;
   std::vector<FeederId> protected_feeders_;

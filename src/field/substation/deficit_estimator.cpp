@@ -13,9 +13,9 @@ namespace ras {
 namespace {
 
 constexpr double loop_pickup_pu = 0.01;
-/// A swing of 0.2 Hz, with the most noise and with none.
+/// By how much a swing of 0.2 Hz exceeds the envelope, with the most noise and with none.
 constexpr double max_swing_hz = 0.3;
-constexpr double quiet_swing_hz = 0.22;
+constexpr double quiet_swing_hz = 0.15;
 /// What a correct entry that has no headroom can add to the drop, by the governors that are lost.
 constexpr double lost_governor_hz = 0.1;
 /// Half a period of a swing of 0.2 Hz with a period of 5 s, and a phase jump.
@@ -39,12 +39,17 @@ constexpr Duration min_sample_spacing = 25ms;
 /// Of timing::shed_delay: most breakers open well before the deadline.
 constexpr double mean_delay_share = 0.6;
 /// A shed aims for this share of the largest secure drop, which leaves room for its errors.
-constexpr double target_drop_share = 0.7;
+constexpr double target_drop_share = 0.75;
 /// Of the largest supply's peak power: the governors take up the rest.
 constexpr std::int64_t max_peak_permille = 900;
 /// While the excess is large, a swing may flatten the latest slope by this factor. A small excess
 /// leaves time to wait for a steeper one.
 constexpr double max_slope_ratio = 3;
+/// The loop waits for another scan unless the latest slope reaches its limit within this time: a
+/// scan and a shed's delay. A swing has turned by then. With no event, the meter's filter and a
+/// second shed get time too.
+constexpr double fall_horizon_s = 0.4;
+constexpr double unreported_fall_horizon_s = 1;
 
 /// What a shed adds for substations and breakers that do not respond. It is a surplus if all do.
 struct Allowance {
@@ -57,9 +62,14 @@ struct Allowance {
 };
 /// The substations that shed last see a slope that the first have already reduced.
 constexpr Allowance unreported_allowance{0.3, 0.5, 2};
-/// A fall that outlasts an entry, or the loop's own shed, is evidence of such failures.
-constexpr Allowance reported_allowance{0.6, 0.4};
-constexpr Allowance repeated_allowance{1.5, 1.5};
+/// A fall that outlasts an entry is evidence of such failures.
+constexpr Allowance reported_allowance{1, 0.4};
+/// After the loop's own shed, the share is measured. Both limits are this.
+constexpr double max_repeated_allowance = 2;
+/// The substations that have responded have less load left for a second shed.
+constexpr double repeated_shed_factor = 1.2;
+/// Of the first shed. A larger estimate is more often the meter's error than a new loss.
+constexpr double max_repeated_multiple = 1.3;
 
 }  // namespace
 
@@ -140,8 +150,8 @@ double DeficitEstimator::estimate_error_hz() const {
     residuals_hz.push_back(
         std::abs(middle.drop_hz - std::lerp(earlier.drop_hz, later.drop_hz, weight)));
   }
-  // For white noise, this multiple of the median residual is about 4 standard deviations.
-  constexpr double residual_factor = 5;
+  // For white noise, this multiple of the median residual is about 6 standard deviations.
+  constexpr double residual_factor = 8;
   const auto median = residuals_hz.begin() + std::ssize(residuals_hz) / 2;
   std::ranges::nth_element(residuals_hz, median);
   return std::min(max_swing_hz, quiet_swing_hz + residual_factor * *median);
@@ -154,7 +164,7 @@ bool DeficitEstimator::update_excess(const Sample& sample) {
     // A meter with a deadband has measured the previous value until its last scan.
     previous.time = std::max(previous.time, sample.time - max_frequency_scan);
     window_start_ = previous.time;
-    shed_drop_hz_.reset();
+    last_shed_.reset();
   }
   const Duration interval = std::min(sample.time - previous.time, max_frequency_scan);
   excess_hz_s_ = std::clamp(excess_hz_s_ + std::min(excess_hz, max_swing_hz) * to_seconds(interval),
@@ -176,14 +186,14 @@ std::vector<DeficitEstimator::Sample> DeficitEstimator::list_independent_samples
   return independent;
 }
 
-double DeficitEstimator::estimate_fall_hz_per_s() const {
+DeficitEstimator::Fall DeficitEstimator::estimate_fall() const {
   std::vector<Sample> samples = list_independent_samples();
   // A fall within a swing reaches no new low. The lowest earlier sample can be a phase jump.
   double largest_hz = -HUGE_VAL;
   double second_hz = -HUGE_VAL;
   for (Sample& sample : samples | std::views::reverse) {
     if (&sample == &samples.front() && sample.drop_hz < second_hz) {
-      return 0;
+      return {};
     }
     second_hz = std::clamp(sample.drop_hz, second_hz, largest_hz);
     largest_hz = std::max(largest_hz, sample.drop_hz);
@@ -201,19 +211,33 @@ double DeficitEstimator::estimate_fall_hz_per_s() const {
     }
   }
   if (slopes.empty()) {
-    return 0;
+    return {};
   }
   // The median over all pairs (Theil-Sen) discards a phase jump, and averages a swing.
   std::ranges::sort(slopes);
   const double median = std::midpoint(slopes[(slopes.size() - 1) / 2], slopes[slopes.size() / 2]);
   const double latest = compute_slope(0, 1);
-  if (!shed_drop_hz_ || samples.size() < 3) {
-    return std::min(median, (exceeded_at_ ? max_slope_ratio : 1) * latest);
+  if (!last_shed_ || samples.size() < 3) {
+    return {std::min(median, (exceeded_at_ ? max_slope_ratio : 1) * latest), latest};
   }
-  // A fall that is slowing will slow further, as the filter catches up with the last shed.
+  // A fall that is slowing will slow further, as the filter catches up with the last shed. One that
+  // has become steeper is a phase jump or a swing, until the next scan confirms it.
+  const double previous = compute_slope(1, 2);
   const double slowing_hz_per_s2 =
-      std::max(0.0, compute_slope(1, 2) - latest) / to_seconds(samples[0].time - samples[1].time);
-  return std::min(median, latest - slowing_hz_per_s2 * assumed_filter_time_s);
+      std::max(0.0, previous - latest) / to_seconds(samples[0].time - samples[1].time);
+  return {std::min({median, previous, latest - slowing_hz_per_s2 * assumed_filter_time_s}), latest};
+}
+
+bool DeficitEstimator::can_defer_shed(const Fall& fall, Duration time) const {
+  const double horizon_s = last_shed_ || time < reported_at_ + max_hidden_fall_time
+                               ? fall_horizon_s
+                               : unreported_fall_horizon_s;
+  const double limit_hz =
+      (settings_.nominal_millihertz -
+       std::midpoint(settings_.min_nadir_millihertz, settings_.first_stage_millihertz)) /
+      1000.0;
+  return samples_.back().drop_hz + horizon_s * std::min(fall.mean_hz_per_s, fall.latest_hz_per_s) <
+         limit_hz;
 }
 
 // A swing or a phase jump can double the slope, but no more supply than this goes at once.
@@ -226,6 +250,22 @@ std::int64_t DeficitEstimator::compute_max_deficit_kw(Duration time) const {
     }
   }
   return std::max(largest_kw, time < reported_at_ + max_hidden_fall_time ? reported_kw_ : 0);
+}
+
+double DeficitEstimator::add_allowance_kw(double deficit_kw, double fall_hz_per_s,
+                                          Duration time) const {
+  Allowance allowance =
+      time < reported_at_ + max_hidden_fall_time ? reported_allowance : unreported_allowance;
+  if (last_shed_) {
+    const double removed_kw =
+        (last_shed_->fall_hz_per_s - fall_hz_per_s) * settings_.inertia_kw_s_per_hz;
+    const double share = repeated_shed_factor * last_shed_->load_kw / std::max(removed_kw, 1.0) - 1;
+    allowance = {std::clamp(share, 0.0, max_repeated_allowance), max_repeated_allowance};
+  }
+  const double secure_kw = settings_.secure_deficit_kw;
+  return deficit_kw +
+         std::clamp(allowance.share * (deficit_kw - allowance.free_multiple * secure_kw), 0.0,
+                    allowance.max_multiple * secure_kw);
 }
 
 bool DeficitEstimator::add_sample(const PointSample& frequency, Duration time) {
@@ -274,30 +314,28 @@ std::int32_t DeficitEstimator::estimate_deficit_kw(const PointSample& frequency,
   const double drop_hz = samples_.back().drop_hz;
   const double pickup_hz = loop_pickup_pu * settings_.nominal_millihertz / 1000;
   // Below the first stage, the stages shed, and this would add a surplus.
-  if (drop_hz <= std::max(pickup_hz, shed_drop_hz_.value_or(0)) ||
+  if (drop_hz <= std::max(pickup_hz, last_shed_ ? last_shed_->drop_hz : 0) ||
       1000 * frequency.value < static_cast<float>(settings_.first_stage_millihertz)) {
     return 0;
   }
   const auto compute_allowed_fall = [&](double share) {
     return (share * get_max_secure_drop_hz() - drop_hz) / get_time_constant_s();
   };
-  const double fall_hz_per_s = estimate_fall_hz_per_s();
-  if (fall_hz_per_s <= std::max(0.0, compute_allowed_fall(1))) {
+  const Fall fall = estimate_fall();
+  if (fall.mean_hz_per_s <= std::max(0.0, compute_allowed_fall(1)) || can_defer_shed(fall, time)) {
     return 0;
   }
-  const double deficit_kw =
-      (fall_hz_per_s - compute_allowed_fall(target_drop_share)) * settings_.inertia_kw_s_per_hz;
-  const Allowance allowance = shed_drop_hz_                                ? repeated_allowance
-                              : time < reported_at_ + max_hidden_fall_time ? reported_allowance
-                                                                           : unreported_allowance;
-  const double secure_kw = settings_.secure_deficit_kw;
-  const double shed_kw =
-      deficit_kw + std::clamp(allowance.share * (deficit_kw - allowance.free_multiple * secure_kw),
-                              0.0, allowance.max_multiple * secure_kw);
-  shed_drop_hz_ = drop_hz;
+  const double deficit_kw = (fall.mean_hz_per_s - compute_allowed_fall(target_drop_share)) *
+                            settings_.inertia_kw_s_per_hz;
+  const double shed_kw = add_allowance_kw(deficit_kw, fall.mean_hz_per_s, time);
+  const double max_kw =
+      last_shed_ ? last_shed_->max_load_kw
+                 : std::max<double>(max_repeated_multiple * shed_kw, settings_.secure_deficit_kw);
+  last_shed_ = {drop_hz, fall.mean_hz_per_s,
+                std::min({shed_kw, max_kw, static_cast<double>(compute_max_deficit_kw(time))}),
+                max_kw};
   window_start_ = time + timing::shed_delay;
-  return convert_to_default_kw(
-      std::min(shed_kw, static_cast<double>(compute_max_deficit_kw(time))) / 1000);
+  return convert_to_default_kw(last_shed_->load_kw / 1000);
 }
 
 }  // namespace ras

@@ -10,7 +10,8 @@
 // The meter adds a local swing of bounded amplitude and period, noise, and phase jumps of bounded
 // duration. The measured excess over the envelope therefore counts only if it is too large for a
 // swing for longer than a phase jump, or if its integral is too large for half a period of a swing.
-// See journal/frequency-loop.md.
+// Even then the loop sheds only at the last scan that leaves it time, by which a larger swing has
+// usually turned. See journal/frequency-loop.md.
 
 #include <cmath>
 #include <deque>
@@ -39,6 +40,20 @@ class DeficitEstimator {
     double reported_hz = 0;
   };
 
+  /// Since window_start_; 0 if that is not measured yet.
+  struct Fall {
+    double mean_hz_per_s = 0;
+    double latest_hz_per_s = 0;
+  };
+
+  struct Shed {
+    double drop_hz = 0;
+    double fall_hz_per_s = 0;
+    double load_kw = 0;
+    /// The limit of each later shed of the excursion.
+    double max_load_kw = 0;
+  };
+
   double get_max_secure_drop_hz() const;
   /// That of the envelope's approach to get_max_secure_drop_hz.
   double get_time_constant_s() const;
@@ -55,10 +70,13 @@ class DeficitEstimator {
   bool add_sample(const PointSample& frequency, Duration time);
   /// Newest first: recent samples that no one phase jump can share, with their reported_hz added.
   std::vector<Sample> list_independent_samples() const;
-  /// Since window_start_; 0 if that is not measured yet.
-  double estimate_fall_hz_per_s() const;
+  Fall estimate_fall() const;
+  /// Whether a shed after the next scan would still stop the fall above the first stage.
+  bool can_defer_shed(const Fall& fall, Duration time) const;
   /// The largest supply, or the sum of the recent reported losses.
   std::int64_t compute_max_deficit_kw(Duration time) const;
+  /// Returns the deficit plus an allowance for substations and breakers that do not respond.
+  double add_allowance_kw(double deficit_kw, double fall_hz_per_s, Duration time) const;
 
   const DefaultCommon& settings_;
   /// The recent ones, oldest first.
@@ -83,8 +101,8 @@ class DeficitEstimator {
   double excess_hz_s_ = 0;
   /// The slope is measured from here: the start of the excess, or the effect of the last shed.
   Duration window_start_{};
-  /// The drop at the last shed of this excursion.
-  std::optional<double> shed_drop_hz_;
+  /// Of this excursion.
+  std::optional<Shed> last_shed_;
 };
 
 }  // namespace ras

@@ -1,6 +1,5 @@
 #include "field/substation/frequency_loop.hpp"
 
-#include <cmath>
 #include <utility>
 
 #include "scheme/protocol/timing.hpp"
@@ -12,8 +11,6 @@ namespace {
 constexpr Duration max_reported_loss_age = 1s;
 /// The generators have taken up the rounding error of a shed after this time.
 constexpr Duration loop_carry_time = 5s;
-/// The first share of the stack sheds 1 + this times the mean, and the last 1 - this.
-constexpr double priority_taper = 0.5;
 
 }  // namespace
 
@@ -61,17 +58,18 @@ bool FrequencyLoop::shed_deficit(const PointSample& frequency, TimePoint receive
     return false;
   }
   if (time - std::exchange(shed_at_, time) > loop_carry_time) {
-    carry_kw_ = 0;
+    carry_kw_ = deficit_sum_kw_ = 0;
   }
-  const StackInterval share = local_default_.get_planned_share();
-  const double depth = (share.start_kw + share.share_kw / 2.0) / share.stack_kw;
-  const double weight = (1 + priority_taper * (1 - 2 * depth)) * share.share_kw / share.stack_kw;
+  const LoopShare& share = local_default_.get_loop_share();
+  const std::int64_t earlier_kw = share.get_part_kw(deficit_sum_kw_);
+  deficit_sum_kw_ += deficit_kw;
   // One wrong meter opens at most this substation's share.
-  const std::int64_t part_kw = std::min<std::int64_t>(std::llround(weight * deficit_kw),
-                                                      share.share_kw - sum_open_kw() - carry_kw_);
-  if (part_kw <= 0) {
+  const std::int64_t spare_kw =
+      local_default_.get_planned_share().share_kw - sum_open_kw() - carry_kw_;
+  if (spare_kw <= 0) {
     return false;
   }
+  const std::int64_t part_kw = std::min(share.get_part_kw(deficit_sum_kw_) - earlier_kw, spare_kw);
   for (const FeederId feeder : local_default_.select_load(part_kw, carry_kw_)) {
     context_.breakers.trip({.actuator = feeder,
                             .cause = TripCause::frequency_loop,

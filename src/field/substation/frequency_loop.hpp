@@ -30,7 +30,8 @@ class FrequencyLoop {
   DeficitEstimator estimator_{local_default_.get_common()};
   /// The recent events that estimator_ has been given.
   std::vector<EventRecord> counted_events_;
-  /// The rounding error of this excursion's sheds.
+  /// The sum of this excursion's deficits, and the rounding error of their sheds.
+  std::int64_t deficit_sum_kw_ = 0;
   std::int64_t carry_kw_ = 0;
   /// Monotonic.
   Duration shed_at_{};

@@ -20,6 +20,8 @@ constexpr Duration max_meter_lag = 1s;
 constexpr Duration max_sample_lead = 100ms;
 /// From a trip command until its load is gone.
 constexpr Duration max_opening_time = 50ms;
+/// The loop cannot know the deficit exactly. Its surplus may raise the frequency by this much.
+constexpr double max_loop_rise_pu = 0.02;
 /// The delay of a correct shed takes the frequency this share of the gap below the security limit.
 constexpr double allowed_gap_share = 0.25;
 
@@ -109,10 +111,10 @@ void check_loop_amount(const Audit& audit, const LoopShed& trips) {
   for (const Command* const trip : trips) {
     max_feeder_mw = std::max(max_feeder_mw, trip->has_operated ? trip->load_mw : 0);
   }
-  // One feeder, and the surplus that the governors hold within nominal + 1%.
+  // One feeder, and the surplus that the governors hold within max_loop_rise_pu.
   const double tolerance_mw =
       max_feeder_mw +
-      compute_max_surplus_mw(response, (high_frequency_pu - 1) * run.grid.frequency.nominal_hz);
+      compute_max_surplus_mw(response, max_loop_rise_pu * run.grid.frequency.nominal_hz);
   const double shed_mw = run.sum_opened_mw("frequency_loop", interval);
   audit.findings.check(
       "P8 frequency loop bound", shed_mw <= deficit_mw + tolerance_mw,

@@ -159,7 +159,8 @@ Excuse find_insecurity_excuse(const Audit& audit, const Outcome& outcome, bool i
                        find_default_disagreement(run, *outcome.losses.front()));
 }
 
-/// A target that has been open since before the table's snapshot sheds nothing.
+/// A target that has been open since before the table's snapshot sheds nothing. One that a
+/// restoration was about to close is absent from the grid, as its trip would make it.
 void check_armed_feeders(const Audit& audit, const ExpectedShed& shed) {
   const RunRecords& run = audit.run;
   for (const FeederId feeder : shed.targets) {
@@ -175,6 +176,7 @@ void check_armed_feeders(const Audit& audit, const ExpectedShed& shed) {
         });
     const Verdict verdict(
         last == nullptr || !last->is_trip || has_opened_late ||
+            shed.table->reclosing_feeders.contains(feeder) ||
             last->time >= std::min(snapshot.from, shed.get_first_open_loss().time),
         [&] {
           const Interval since{snapshot.from, shed.loss->time};

@@ -59,7 +59,7 @@ void check_series(const Audit& audit, const Losses& steps) {
   }
 }
 
-/// A recovery ends no higher than the supply truly was before its loss.
+/// A recovery ends no higher than the supply truly was before its loss, unless it is redispatched.
 /// Within a run-down, a step starts where the one before it has ended.
 void check_continuation(const Audit& audit, const Loss& previous, const Loss& step,
                         double initial_kw) {
@@ -74,16 +74,21 @@ void check_continuation(const Audit& audit, const Loss& previous, const Loss& st
 }
 
 void check_continuations(const Audit& audit) {
-  // By contingency: the latest line, and the true power before its physical loss.
-  std::map<ContingencyId, std::pair<const Loss*, double>> latest;
+  // By contingency: the latest line, and the true power before its physical loss and the end of
+  // that.
+  std::map<ContingencyId, std::tuple<const Loss*, double, TimePoint>> latest;
   for (const Loss& loss : audit.run.losses) {
-    auto& [previous, initial_kw] = latest[loss.contingency];
+    auto& [previous, initial_kw, restored_at] = latest[loss.contingency];
     if (previous != nullptr &&
         (loss.is_recovery() || (loss.run_down && previous->run_down &&
                                 loss.run_down->started_at == previous->run_down->started_at))) {
-      check_continuation(audit, *previous, loss, initial_kw);
+      // A restoration of the grid dispatches the supply again.
+      if (!loss.is_recovery() || loss.time < restored_at) {
+        check_continuation(audit, *previous, loss, initial_kw);
+      }
     } else {
       initial_kw = loss.run_down ? loss.run_down->power_kw : loss.power_kw;
+      restored_at = loss.restored_at;
     }
     previous = &loss;
   }

@@ -186,6 +186,7 @@ struct Table {
   std::vector<double> flows_mw;
   /// Whether it was computed for feeders that were still to close.
   bool predicts_reclose = false;
+  FeederSet reclosing_feeders;
 
   double sum_load_mw(const FeederSet& feeders) const;
 };

@@ -112,7 +112,8 @@ void add_table(const json& record, StoreTimes& store_times, RunRecords& run) {
   for (const json& overload : details.value("base_overloads", json::array())) {
     table.overload_limits_mw[overload.at("branch")] = overload.at("limit_mw");
   }
-  table.predicts_reclose = !details.value("reclosing_feeders", json::array()).empty();
+  table.reclosing_feeders = details.value("reclosing_feeders", FeederSet());
+  table.predicts_reclose = !table.reclosing_feeders.empty();
   for (const json& contingency : details.value("contingencies", json::array())) {
     table.flows_mw.push_back(contingency.at("flow_mw"));
   }

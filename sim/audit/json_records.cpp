@@ -34,7 +34,7 @@ void read_json_file(const std::filesystem::path& path, const RecordHandler& hand
 }
 
 std::uint32_t read_index(const nlohmann::json& value, std::string_view name, std::size_t count) {
-  if (!value.is_number_unsigned() || value >= count) {
+  if (!value.is_number_integer() || value < 0 || value >= count) {
     throw InputError("{} is {}, but must be an integer below {}", name, value.dump(), count);
   }
   return value;

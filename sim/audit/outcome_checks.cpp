@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "grid/islands.hpp"
+#include "grid/power_flow.hpp"
 #include "sim/audit/promise_checks.hpp"
 
 namespace ras::sim::audit {
@@ -43,6 +45,25 @@ bool has_unused_substation(const RunRecords& run, const ExpectedShed& shed) {
   return false;
 }
 
+/// Whether the losses cut off a unit that no contingency accounts for, such as a plant that loses
+/// its last parallel circuit.
+bool separates_generation(const GridModel& grid, const ContingencySet& losses) {
+  Topology topology(grid);
+  const Islands before = find_islands(grid, topology.branches);
+  for (const ContingencyId id : losses) {
+    const Contingency& contingency = grid.contingencies[id];
+    Topology alone(grid);
+    alone.set_in_service(contingency, false);
+    if (find_islands(grid, alone.branches).first_buses.size() == before.first_buses.size()) {
+      topology.set_in_service(contingency, false);
+    }
+  }
+  const Islands after = find_islands(grid, topology.branches);
+  return std::ranges::any_of(grid.generators, [&](const Generator& generator) {
+    return before.bus_islands[generator.bus] == 0 && after.bus_islands[generator.bus] != 0;
+  });
+}
+
 /// What the table itself stated, before the loss, that it could not secure.
 Excuse find_table_statement(const RunRecords& run, const ExpectedShed& shed,
                             bool is_frequency_secure) {
@@ -64,6 +85,8 @@ Excuse find_table_statement(const RunRecords& run, const ExpectedShed& shed,
                     !has_unused_substation(run, shed),
                 is_frequency_secure ? "the table had alarmed the case"
                                     : "the table had alarmed the case, and stated a deficit"),
+      excuse_if(rule.is_alarmed(open) && separates_generation(run.grid, open),
+                "the table had alarmed the case, and its lines cut off a plant"),
       excuse_if(is_frequency_secure && (!shed.withheld_feeders.empty() || has_withheld_unit ||
                                         std::ranges::any_of(shed.alternative_feeders, is_closed)),
                 "the storm budget withheld relief"),

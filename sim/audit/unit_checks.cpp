@@ -1,6 +1,7 @@
 // The promises for the units that the scheme trips: P1, P2, P4, P5 and P8, and the cap.
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/time_units.hpp"
 #include "grid/trippable_units.hpp"
@@ -122,29 +123,75 @@ void check_unit_operations(const Audit& audit) {
   }
 }
 
-/// The output that the commands for the losses have removed, replacements included.
-double sum_tripped_mw(const RunRecords& run, const Losses& losses) {
-  double tripped_mw = 0;
-  for (const UnitCommand& command : run.unit_commands) {
-    const bool counts = command.has_operated && std::ranges::count(losses, command.loss) > 0;
-    tripped_mw += counts ? command.load_mw : 0;
+/// Whether something can have moved the unit's governor between the snapshot and the trip.
+bool has_disturbance(const RunRecords& run, const Table& table, const UnitCommand& trip) {
+  constexpr double deadband_hz = 0.02;
+  const Interval interval{table.snapshot.from - run.telemetry_period, trip.moved_at};
+  const Outcome extremes = run.find_extremes({interval.from, trip.time});
+  const double nominal_hz = run.grid.frequency.nominal_hz;
+  const auto is_switching = [&](const Command& other) {
+    return other.has_operated && other.loss != trip.loss && interval.contains(other.moved_at);
+  };
+  return extremes.min_frequency_hz < nominal_hz - deadband_hz ||
+         extremes.max_frequency_hz > nominal_hz + deadband_hz ||
+         run.faults.has_step({"step_load", "restore", "close_by_hand"}, interval) ||
+         std::ranges::any_of(run.losses,
+                             [&](const Loss& loss) {
+                               return &loss != trip.loss && !loss.is_commanded &&
+                                      interval.contains(loss.time);
+                             }) ||
+         std::ranges::any_of(run.commands | std::views::join, is_switching) ||
+         std::ranges::any_of(run.unit_commands, is_switching);
+}
+
+/// What the commands for some losses have opened, replacements included.
+struct TrippedGeneration {
+  double measured_mw = 0;
+  /// The same, but a unit that a disturbance has moved counts with its output at the snapshot.
+  double undisturbed_mw = 0;
+};
+
+constexpr Excuse governor_excuse = "a disturbance had moved the units since the snapshot";
+
+TrippedGeneration sum_tripped_mw(const RunRecords& run, const Losses& losses) {
+  TrippedGeneration tripped;
+  for (const UnitCommand& trip : run.unit_commands) {
+    if (trip.has_operated && std::ranges::count(losses, trip.loss) > 0) {
+      const auto table = run.tables.find(trip.version);
+      tripped.measured_mw += trip.load_mw;
+      tripped.undisturbed_mw +=
+          table != run.tables.end() && has_disturbance(run, table->second, trip)
+              ? table->second.rule.get_unit_mw(trip.unit)
+              : trip.load_mw;
+    }
   }
-  return tripped_mw;
+  return tripped;
+}
+
+/// Whether the unit has tripped by itself before any command after the time could open it.
+bool is_lost_before_its_trip(const RunRecords& run, UnitId unit, TimePoint time) {
+  constexpr Duration max_opening_time = 300ms;
+  const Interval opening{time, time + max_opening_time};
+  return run.is_open(unit, opening.to) &&
+         std::ranges::none_of(run.unit_commands, [&](const UnitCommand& command) {
+           return command.unit == unit && command.has_operated && opening.contains(command.time);
+         });
 }
 
 /// The sheds are those of one episode. Load is judged by itself, so neither can offset the other.
 void check_generation_total(const Audit& audit, std::span<const ExpectedShed> sheds) {
   const RunRecords& run = audit.run;
   Losses losses;
-  std::map<UnitId, double> targets_mw;
+  std::set<UnitId> counted;
   double entry_mw = 0;
   double unavailable_mw = 0;
+  double alternative_mw = 0;
   for (const ExpectedShed& shed : sheds) {
     losses.push_back(shed.loss);
+    const Interval deadline{shed.loss->time, shed.loss->time + run.trip_deadline};
     for (const UnitId unit : shed.unit_targets) {
-      const double output_mw = shed.table->rule.get_unit_mw(unit);
-      if (targets_mw.emplace(unit, output_mw).second) {
-        const Interval deadline{shed.loss->time, shed.loss->time + run.trip_deadline};
+      if (counted.insert(unit).second && !is_lost_before_its_trip(run, unit, shed.loss->time)) {
+        const double output_mw = shed.table->rule.get_unit_mw(unit);
         const bool is_unavailable =
             !run.is_open(unit, deadline.to) &&
             (run.faults.is_unit_jammed(unit, deadline) || find_missed_unit(run, shed, unit));
@@ -152,28 +199,43 @@ void check_generation_total(const Audit& audit, std::span<const ExpectedShed> sh
         unavailable_mw += is_unavailable ? output_mw : 0;
       }
     }
+    for (const UnitId unit : shed.alternative_units) {
+      alternative_mw += shed.table->rule.get_unit_mw(unit);
+    }
   }
-  const double tripped_mw = sum_tripped_mw(run, losses);
-  if (entry_mw == 0 && tripped_mw == 0) {
+  const auto [measured_mw, undisturbed_mw] = sum_tripped_mw(run, losses);
+  if (entry_mw == 0 && measured_mw == 0) {
     return;
   }
-  const Verdict verdict(std::abs(tripped_mw - entry_mw) <= shed_tolerance * entry_mw, [&] {
-    return excuse_if(
-        tripped_mw < entry_mw && tripped_mw >= (1 - shed_tolerance) * (entry_mw - unavailable_mw),
-        "the missing units were jammed or could not be reached");
-  });
+  const auto is_within = [](double tripped_mw, double min_mw, double max_mw) {
+    return tripped_mw >= (1 - shed_tolerance) * min_mw &&
+           tripped_mw <= (1 + shed_tolerance) * max_mw;
+  };
+  const Verdict verdict(
+      is_within(measured_mw, entry_mw, entry_mw), [&, tripped_mw = undisturbed_mw] {
+        const double min_mw = entry_mw - unavailable_mw;
+        return choose_excuse(excuse_if(is_within(tripped_mw, entry_mw, entry_mw), governor_excuse),
+                             excuse_if(is_within(tripped_mw, min_mw, entry_mw),
+                                       "the missing units were jammed or could not be reached"),
+                             excuse_if(is_within(tripped_mw, min_mw, entry_mw + alternative_mw),
+                                       "another event was simultaneous or still in flight"));
+      });
   audit.findings.check("P5 generation total", verdict,
                        "episode of event {}: {:.1f} MW of units tripped, for an entry of {:.1f} MW",
-                       losses.front()->name, tripped_mw, entry_mw);
+                       losses.front()->name, measured_mw, entry_mw);
 }
 
 void check_generation_cap(const Audit& audit, const ExpectedShed& shed) {
-  if (const double tripped_mw = sum_tripped_mw(audit.run, shed.open_losses); tripped_mw > 0) {
+  if (const TrippedGeneration tripped = sum_tripped_mw(audit.run, shed.open_losses);
+      tripped.measured_mw > 0) {
     const double cap_mw = audit.run.grid.max_generation_trip_mw.value_or(0);
-    audit.findings.check("P5 generation cap", tripped_mw <= cap_mw,
-                         "event {}: its episode has tripped {:.1f} MW of units, but "
-                         "max_generation_trip_mw is {:.1f}",
-                         shed.loss->name, tripped_mw, cap_mw);
+    audit.findings.check(
+        "P5 generation cap",
+        {tripped.measured_mw <= cap_mw,
+         [&] { return excuse_if(tripped.undisturbed_mw <= cap_mw, governor_excuse); }},
+        "event {}: its episode has tripped {:.1f} MW of units, but "
+        "max_generation_trip_mw is {:.1f}",
+        shed.loss->name, tripped.measured_mw, cap_mw);
   }
 }
 

@@ -69,6 +69,18 @@ std::string draw_partition_keys(Random& random, const std::string& nodes) {
       random.draw_one_of({R"(, planes = ["A"])", R"(, planes = ["B"])", "", "", ""}));
 }
 
+std::string draw_jam_keys(Random& random, const GridModel& grid) {
+  const std::string feeders = random.draw_one_of({"percent = 5", "percent = 20"});
+  std::vector<std::uint32_t> generators;
+  for (const TrippableUnit& unit : grid.trippable_units) {
+    if (random.draw_chance(0.3)) {
+      generators.push_back(get_generator_index(unit.generator));
+    }
+  }
+  return generators.empty() ? feeders
+                            : fmt::format("{}, units = [{}]", feeders, fmt::join(generators, ", "));
+}
+
 }  // namespace
 
 void StepList::add_step(Duration time, std::string_view action, std::string_view keys) {
@@ -276,7 +288,7 @@ void FaultGenerator::add_fault(Kind kind, Scope scope, ContingencyId contingency
     case Kind::replay_at_past_time:
       return add_replay_at_past_time(from, to);
     case Kind::jammed_breakers:
-      steps_.add_step(from, "jam_breakers", random_.draw_one_of({"percent = 5", "percent = 20"}));
+      steps_.add_step(from, "jam_breakers", draw_jam_keys(random_, system_.grid));
       return steps_.add_step(to, "jam_breakers", "percent = 0");
     default:
       return steps_.add_step(from, "false_signal",

@@ -183,12 +183,14 @@ int main(int argc, char** argv) {
          [&](const std::string& name) {
            using ras::sim::deterministic::FaultMix;
            options.mix = name == "focused"     ? FaultMix::focused
+                         : name == "units"     ? FaultMix::units
                          : name == "disturbed" ? FaultMix::disturbed
                                                : FaultMix::broad;
          },
-         "broad: many kinds of fault; focused: a few, repeated around the events; disturbed: none, "
+         "broad: many kinds of fault; focused: a few, repeated around the events; units: either, "
+         "with unit trips; disturbed: none, "
          "but run-downs, returns, swings and imperfect meters")
-      ->check(CLI::IsMember({"broad", "focused", "disturbed"}))
+      ->check(CLI::IsMember({"broad", "focused", "units", "disturbed"}))
       ->default_str("broad");
   app.add_option("scenario", options.scenario_file,
                  "Play this scenario file instead of random ones");

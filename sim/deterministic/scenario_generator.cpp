@@ -3,6 +3,8 @@
 #include <numeric>
 
 #include "base/time_units.hpp"
+#include "grid/power_flow.hpp"
+#include "grid/trippable_units.hpp"
 #include "sim/deterministic/disturbance_generator.hpp"
 #include "sim/deterministic/fault_generator.hpp"
 #include "sim/physics/grid_generator.hpp"
@@ -16,6 +18,10 @@ constexpr int group_count = 16;
 constexpr Duration switch_period = 2s;
 /// A relay sees a new loss only once its element has carried power again.
 constexpr Duration min_time_in_service = 1200ms;
+
+/// One of each kind.
+constexpr std::uint32_t export_plant_count = 3;
+constexpr std::size_t plant_contingency_count = 12;
 
 class LossGenerator {
  public:
@@ -103,8 +109,14 @@ class LossGenerator {
     for (PlannedLoss& loss : losses) {
       // A generated grid lists its largest supplies first.
       const std::size_t choice_count = random_.draw_chance(0.15) ? 3 : in_service_.size();
+      // It lists the export plants last.
+      const bool prefers_plant = !grid_.trippable_units.empty() && random_.draw_chance(0.4);
       const auto element =
-          in_service_.begin() + random_.draw_index(std::min(choice_count, in_service_.size()));
+          prefers_plant
+              ? in_service_.end() - 1 -
+                    random_.draw_index(std::min(plant_contingency_count, in_service_.size()))
+              : in_service_.begin() +
+                    random_.draw_index(std::min(choice_count, in_service_.size()));
       loss = {time, *element};
       in_service_.erase(element);
       time += random_.draw_duration(0ms, max_gap);
@@ -143,14 +155,28 @@ std::string generate_scenario(std::uint64_t seed, FaultMix mix, bool is_rated) {
   Random random(~seed);
   const GridSize small_size =
       random.draw_chance(0.95) ? GridSize{20, 2, 100, 10} : GridSize{60, 6, 300, 24};
-  const GridSize size = is_rated ? GridSize{} : small_size;
-  const GridModel grid = generate_grid(size, seed);
+  GridSize size = is_rated ? GridSize{} : small_size;
+  size.export_plant_count = mix == FaultMix::units ? export_plant_count : 0;
+  GridModel grid = generate_grid(size, seed);
+  std::string unit_keys;
+  if (mix == FaultMix::units) {
+    // The three plants' lines trip 8.5% of the load in all.
+    const double cap_share = random.draw_one_of({1.0, 1.0, 0.075, 0.06});
+    const std::vector<double> loads_mw =
+        get_nominal_loads(generate_grid(is_rated ? GridSize{} : small_size, seed));
+    const double cap_mw = std::round(cap_share * std::reduce(loads_mw.begin(), loads_mw.end()));
+    register_units({true, cap_mw}, grid);
+    unit_keys =
+        fmt::format("export_plants = {}\ntrippable_units = \"all\"\nmax_generation_trip_mw = {}\n",
+                    export_plant_count, cap_mw);
+    mix = random.draw_one_of({FaultMix::broad, FaultMix::focused});
+  }
   const std::uint32_t controller_count = is_rated || random.draw_chance(0.5) ? 5 : 3;
   const int loss_percent = is_rated ? 1 : random.draw_one_of({0, 1, 1, 1, 5, 20});
   std::string tables = fmt::format(
-      "[grid]\nsubstations = {}\nzones = {}\nfeeders = {}\ncontingencies = {}\n\n"
+      "[grid]\nsubstations = {}\nzones = {}\nfeeders = {}\ncontingencies = {}\n{}\n"
       "[system]\ncontrollers = {}\ntelemetry_per_s = {}\n\n[network]\nloss_percent = {}\n",
-      size.substation_count, size.zone_count, size.feeder_count, size.contingency_count,
+      size.substation_count, size.zone_count, size.feeder_count, size.contingency_count, unit_keys,
       controller_count, 10 * size.feeder_count, loss_percent);
   tables += fmt::format("loss_burst_ms = {}\n", random.draw_one_of({0, 0, 10, 100}));
   tables += fmt::format("duplicate_percent = {}\n", random.draw_one_of({0, 5}));

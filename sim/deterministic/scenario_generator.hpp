@@ -13,6 +13,8 @@ enum class FaultMix : std::uint8_t {
   /// No fault of the scheme, but run-downs, supply returns, oscillations and phase jumps, on meters
   /// with filters and noise.
   disturbed,
+  /// Broad or focused, on a grid with export plants whose units the scheme may trip.
+  units,
 };
 
 /// The text of a random scenario: groups of losses under faults, most of them followed by a

@@ -34,6 +34,7 @@ class UnitChecksTest : public RecordedRunTest {
     for (const char* const file : {"physics", "steps"}) {
       change_records(file, json::object(), {{"event_ids", {"2-1"}}});
     }
+    change_records("frequency", json::object(), {{"frequency_hz", 50}});
     add_unit_trip(5031, 3);
     add_unit_trip(5032, 4);
     for (const int unit : {3, 4}) {
@@ -167,6 +168,14 @@ TEST_F(UnitChecksTest, TrippedGenerationIsWithinFivePercentOfTheEntry) {
     EXPECT_EQ(list_violated_rules(),
               is_kept ? std::set<std::string>() : std::set<std::string>{"P5 generation total"});
   }
+}
+
+TEST_F(UnitChecksTest, OutputThatAGovernorHasAddedIsExcusedButAFurtherUnitIsNot) {
+  change_unit(4, {{"step_mw", -7}});
+  change_records("frequency", json::object(), {{"frequency_hz", 49.7}});
+  EXPECT_THAT(list_violated_rules(), IsEmpty());
+  add_unit_trip(6000, 5, {{"cause", "makeup"}});
+  EXPECT_THAT(list_violated_rules(), Contains("P5 generation total"));
 }
 
 TEST_F(UnitChecksTest, LoadThatMakesUpForTheUnitsIsDueAndJudgedByItself) {

@@ -181,6 +181,23 @@ TEST_P(RadialTie, LocalDefaultShedsByTheReportedFlowAndCountsOnce) {
   EXPECT_EQ(get_mw({tie}), 0);
 }
 
+TEST_P(RadialTie, LocalDefaultOpensNoFeederBehindItWhereverItsStackStarts) {
+  const ContingencyId tie = add_tie(0);
+  move_load_behind_tie(0.3 * get_output_mw(0));
+  const LocalDefault local_default = *compute_default_table(model, settings).local_default;
+  const StudiedLoad level = solve_studied_load(model, PowerFlow(model, Topology(model)), snapshot);
+  const double loss_mw = get_lost_supply_mw(model, level.radial_lines, level.solution, tie);
+  const DefaultCommon& common = local_default.common;
+  for (int step = 0; step < 20; ++step) {
+    const std::vector<FeederId> entry =
+        get_default_entry(local_default, {&level.losses[tie], 1}, level.feeder_kw,
+                          {common.headroom_kw + std::int64_t{common.stack_kw} * step / 20});
+    EXPECT_EQ(level.compute_main_island_mw(model, {&tie, 1}, entry), level.compute_load_mw(entry))
+        << step;
+    EXPECT_NEAR(level.compute_load_mw(entry), loss_mw, 0.25 * loss_mw) << step;
+  }
+}
+
 TEST_P(RadialTie, HasNoEntryAndTheEarlierFormatDuringAnUpgrade) {
   const ContingencyId tie = add_tie(0);
   for (const ComputedTable& computed :

@@ -147,8 +147,39 @@ std::vector<std::optional<double>> rank_feeders(const ArmingTable& light, const 
   return depths;
 }
 
+/// By feeder: whether it is behind a radial line that can supply the main island. Its shed would
+/// not make up for that line. All false if that would leave no feeder for the shares.
+std::vector<bool> mark_separable_feeders(const GridModel& model, const Settings& settings,
+                                         const RadialLines& radial_lines,
+                                         const std::vector<std::optional<double>>& depths) {
+  std::vector<bool> is_separable(depths.size());
+  for (const ContingencyId line : radial_lines.get_lines()) {
+    std::vector<FeederId> behind;
+    double light_load_mw = 0;
+    for (FeederId feeder = 0; feeder < depths.size(); ++feeder) {
+      if (radial_lines.is_bus_behind(model.feeders[feeder].bus, line)) {
+        behind.push_back(feeder);
+        light_load_mw +=
+            std::max(0.0, model.feeders[feeder].load_mw) * settings.light_load_percent / 100;
+      }
+    }
+    if (sum_radial_capacity_mw(model, settings, radial_lines, line) > light_load_mw) {
+      std::ranges::for_each(behind, [&](FeederId feeder) { is_separable[feeder] = true; });
+    }
+  }
+  for (FeederId feeder = 0; feeder < depths.size(); ++feeder) {
+    if (depths[feeder] && !is_separable[feeder]) {
+      return is_separable;
+    }
+  }
+  return std::vector<bool>(depths.size());
+}
+
+/// A separable feeder adds nothing to a share. It stays listed for quotas only where no share could
+/// open it.
 void stack_shares(const GridModel& model, const Settings& settings,
-                  const std::vector<std::optional<double>>& depths, LocalDefault& local_default) {
+                  const std::vector<std::optional<double>>& depths,
+                  const std::vector<bool>& is_separable, LocalDefault& local_default) {
   std::vector<DefaultSubstation> substations(model.substations.size());
   std::vector<double> substation_depths(model.substations.size());
   for (FeederId feeder = 0; feeder < depths.size(); ++feeder) {
@@ -157,10 +188,17 @@ void stack_shares(const GridModel& model, const Settings& settings,
       const double load_mw = model.feeders[feeder].load_mw;
       substations[id].substation = id;
       substations[id].feeders.push_back({feeder, std::max(1, convert_to_default_kw(load_mw))});
-      substations[id].share_kw +=
-          convert_to_default_kw(share_fraction * load_mw * settings.light_load_percent / 100);
-      substation_depths[id] = std::max(substation_depths[id], *depth);
+      if (!is_separable[feeder]) {
+        substations[id].share_kw +=
+            convert_to_default_kw(share_fraction * load_mw * settings.light_load_percent / 100);
+        substation_depths[id] = std::max(substation_depths[id], *depth);
+      }
     }
+  }
+  for (DefaultSubstation& substation : substations) {
+    std::erase_if(substation.feeders, [&](const DefaultFeeder& listed) {
+      return substation.share_kw > 0 && is_separable[listed.feeder];
+    });
   }
   std::erase_if(substations, [](const auto& substation) { return substation.feeders.empty(); });
   std::ranges::stable_sort(substations, {}, [&](const DefaultSubstation& substation) {
@@ -232,7 +270,9 @@ LocalDefault plan_default_shares(const GridModel& model, const Settings& setting
   for (const FeederId feeder : settings.inhibited_feeders) {
     local_default.zones[model.get_feeder_zone(feeder)].inhibited_feeders.push_back(feeder);
   }
-  stack_shares(model, settings, rank_feeders(light.table, peak.table), local_default);
+  const std::vector<std::optional<double>> depths = rank_feeders(light.table, peak.table);
+  stack_shares(model, settings, depths,
+               mark_separable_feeders(model, settings, radial_lines, depths), local_default);
 
   const double max_headroom_mw =
       default_headroom_fraction *

@@ -98,7 +98,10 @@ def make_line_scenario(seed: int, case: Path, is_stressed: bool) -> Table:
 
 
 def load_shipped_scenarios(seed: int) -> dict[str, Table]:
-    paths = sorted(SCENARIO_DIRECTORY.glob("*/*.toml"))
+    # A split takes ten minutes, and its sides suit only its own seed's grid.
+    paths = sorted(
+        path for path in SCENARIO_DIRECTORY.glob("*/*.toml") if path.parent.name != "splits"
+    )
     return {path.stem: tomllib.loads(path.read_text()) | {"seed": seed} for path in paths}
 
 

@@ -185,12 +185,14 @@ int main(int argc, char** argv) {
            options.mix = name == "focused"     ? FaultMix::focused
                          : name == "units"     ? FaultMix::units
                          : name == "disturbed" ? FaultMix::disturbed
+                         : name == "split"     ? FaultMix::split
                                                : FaultMix::broad;
          },
          "broad: many kinds of fault; focused: a few, repeated around the events; units: either, "
          "with unit trips; disturbed: none, "
-         "but run-downs, returns, swings and imperfect meters")
-      ->check(CLI::IsMember({"broad", "focused", "units", "disturbed"}))
+         "but run-downs, returns, swings and imperfect meters; split: ten minutes of a split WAN "
+         "or without a quorum")
+      ->check(CLI::IsMember({"broad", "focused", "units", "disturbed", "split"}))
       ->default_str("broad");
   app.add_option("scenario", options.scenario_file,
                  "Play this scenario file instead of random ones");

@@ -7,6 +7,7 @@
 #include "grid/trippable_units.hpp"
 #include "sim/deterministic/disturbance_generator.hpp"
 #include "sim/deterministic/fault_generator.hpp"
+#include "sim/deterministic/split_generator.hpp"
 #include "sim/physics/grid_generator.hpp"
 #include "sim/relays/element_condition.hpp"
 
@@ -153,8 +154,10 @@ class LossGenerator {
 
 std::string generate_scenario(std::uint64_t seed, FaultMix mix, bool is_rated) {
   Random random(~seed);
-  const GridSize small_size =
-      random.draw_chance(0.95) ? GridSize{20, 2, 100, 10} : GridSize{60, 6, 300, 24};
+  // With two zones, a split always halves the grid.
+  const GridSize small_size = random.draw_chance(mix == FaultMix::split ? 0.5 : 0.95)
+                                  ? GridSize{20, 2, 100, 10}
+                                  : GridSize{60, 6, 300, 24};
   GridSize size = is_rated ? GridSize{} : small_size;
   size.export_plant_count = mix == FaultMix::units ? export_plant_count : 0;
   GridModel grid = generate_grid(size, seed);
@@ -191,6 +194,8 @@ std::string generate_scenario(std::uint64_t seed, FaultMix mix, bool is_rated) {
   Duration end{};
   if (mix == FaultMix::disturbed) {
     end = add_disturbances(random, grid, steps);
+  } else if (mix == FaultMix::split) {
+    end = add_split(random, {grid, controller_count, loss_percent}, steps);
   } else {
     FaultGenerator faults(random, {grid, controller_count, loss_percent}, mix, steps);
     end = LossGenerator(random, grid, faults, steps).add_groups();

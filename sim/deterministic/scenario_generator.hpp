@@ -15,6 +15,8 @@ enum class FaultMix : std::uint8_t {
   disturbed,
   /// Broad or focused, on a grid with export plants whose units the scheme may trip.
   units,
+  /// A split of the WAN, or no quorum, for ten minutes.
+  split,
 };
 
 /// The text of a random scenario: groups of losses under faults, most of them followed by a

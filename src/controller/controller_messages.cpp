@@ -206,9 +206,15 @@ Controller::Verdict Controller::handle_heartbeat(NodeId sender, const Heartbeat&
     const NodeHealth& health = field_monitor_.get_health().substations[sender.index];
     // One that is degraded only because no version has reached the field will get the next one.
     // That version must arm it, and must not count on its local default.
-    telemetry_.set_degraded(sender.index,
-                            health.has_alarm(FieldAlarm::degraded) &&
-                                registry_.has_usable_field_table(std::min(now, heartbeat.sent_at)));
+    const bool has_field_table = registry_.has_usable_field_table(std::min(now, heartbeat.sent_at));
+    const bool is_degraded = has_field_table && health.has_alarm(FieldAlarm::degraded);
+    // Detectors relay tables too, so one that misses them all hears no event from this side either.
+    const bool is_unreachable =
+        has_field_table && heartbeat.receives_no_tables &&
+        heartbeat.newest_table.version + 1 < registry_.get_highest_field_version();
+    telemetry_.set_health(sender.index, is_unreachable ? SubstationHealth::silent
+                                        : is_degraded  ? SubstationHealth::degraded
+                                                       : SubstationHealth::healthy);
   }
   return std::nullopt;
 }

@@ -335,7 +335,7 @@ TEST_F(Telemetry, TableStaysArmedWhenEveryValueIsNan) {
 TEST_F(Telemetry, SilentAndDegradedSubstationsAndOpenFeedersAreNotArmed) {
   const FeederId open_feeder = list_entry(compute(), {0}).back();
   simulation.set_feeder_closed(open_feeder, false);
-  store.set_degraded(1, true);
+  store.set_health(1, SubstationHealth::degraded);
   run_for(1s);
   run_for(2s, silence(0));
   EXPECT_THAT(snapshot.alarms,

@@ -186,6 +186,15 @@ TEST(Envelope, LargestMessagesFitOneDatagram) {
   EventRecord corrected = event;
   corrected.origin = {60'000, 255, Signature{}};
   corrected.clock_correction = time.time_since_epoch();
+  // A report that names a roster names no version.
+  EventRecord split = corrected;
+  split.table.version = default_version;
+  split.default_start->roster_start = {UINT32_MAX, INT32_MAX, INT32_MAX};
+  EventNotice after_split{corrected,
+                          {EventNotice::max_episode_size, split},
+                          {table.version, UINT32_MAX, Bytes(max_bitmap_size, 255)},
+                          INT32_MIN};
+  trim_notice(after_split);
   const TripRecord trip{
       UnitId{UINT32_MAX},  event.id, table.version, {}, {}, time, 1.5F, EarlierPosition::closed,
       TripEvidence::pickup};
@@ -235,6 +244,15 @@ TEST(Envelope, LargestMessagesFitOneDatagram) {
            fragments[1000], heartbeat, substation_heartbeat, exemption_heartbeat,
            PowerReadings{
                time, detector_id, {PowerReadings::max_reading_count, {UINT32_MAX, 1.5F, 1.5F}}},
+           RosterPoll{time,
+                      detector_id,
+                      true,
+                      {},
+                      RosterSummary{UINT32_MAX, time, INT32_MAX, false, time,
+                                    std::vector<bool>(RosterSummary::max_zone_count)}},
+           after_split, LossHistory{{LossHistory::max_full_size, split}},
+           Confirmation{
+               {Confirmation::max_event_count, split}, {Confirmation::max_trip_count, trip}, time},
            LossHistory{{LossHistory::max_full_size, corrected}}}) {
     EXPECT_LE(seal(make_authenticator(detector_id), {}, message).size(), max_datagram_size);
     if (!std::holds_alternative<PeerPacket>(message)) {

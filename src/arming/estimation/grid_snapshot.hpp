@@ -12,6 +12,7 @@ enum class SubstationHealth : std::uint8_t {
   healthy,
   /// Heard, but acting on its local default.
   degraded,
+  /// Not heard, or heard but receiving no tables, so that an event may not reach it.
   silent,
 };
 

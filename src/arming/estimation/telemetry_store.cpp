@@ -281,7 +281,7 @@ TelemetryStore::TelemetryStore(const GridModel& model)
       heard_at_(model.substations.size()),
       updated_at_(heard_at_),
       resumed_at_(heard_at_),
-      is_degraded_(model.substations.size()),
+      stated_health_(model.substations.size()),
       equipment_states_(model.substations.size()) {
   const auto add_point = [&](PointKind kind, double value, double scale, bool is_closed) {
     auto& records = points_[get_kind_index(kind)];
@@ -341,7 +341,7 @@ void TelemetryStore::adopt_model(const GridModel& successor) {
   heard_at_.resize(successor.substations.size());
   updated_at_.resize(successor.substations.size());
   resumed_at_.resize(successor.substations.size());
-  is_degraded_.resize(successor.substations.size());
+  stated_health_.resize(successor.substations.size());
   equipment_states_.resize(successor.substations.size());
 }
 
@@ -505,17 +505,16 @@ void TelemetryStore::advance_switching_times(Duration step) {
   }
 }
 
-void TelemetryStore::set_degraded(SubstationId substation, bool is_degraded) {
-  is_degraded_.at(substation) = is_degraded;
+void TelemetryStore::set_health(SubstationId substation, SubstationHealth health) {
+  stated_health_.at(substation) = health;
 }
 
 GridSnapshot TelemetryStore::take_snapshot(TimePoint now) const {
   GridSnapshot snapshot{.time = now};
   for (SubstationId id = 0; id < heard_at_.size(); ++id) {
     const bool is_silent = now - heard_at_[id] > get_silence_time();
-    snapshot.substations.push_back(is_silent          ? SubstationHealth::silent
-                                   : is_degraded_[id] ? SubstationHealth::degraded
-                                                      : SubstationHealth::healthy);
+    snapshot.substations.push_back(is_silent ? SubstationHealth::silent
+                                             : SubstationHealth::healthy);
     if (is_silent && !model_->substations[id].is_retired) {
       add_alarm_item(snapshot.alarms, ArmingAlarmKind::substation_silent,
                      [&] { return model_->substations[id].name; }, {{ElementKind::substation, id}});
@@ -584,6 +583,9 @@ GridSnapshot TelemetryStore::take_snapshot(TimePoint now) const {
       snapshot.has_recent_loss |= is_frequency_unknown && is_unrecovered_loss(*model_, record, now);
     }
   }
+  // Last, since the measurements of a substation that receives nothing are still good.
+  std::ranges::transform(snapshot.substations, stated_health_, snapshot.substations.begin(),
+                         std::ranges::max);
   return snapshot;
 }
 

@@ -103,7 +103,7 @@ class TelemetryStore {
   /// Call after the time has been set forward, so that a recent switching stays recent.
   void advance_switching_times(Duration step);
   /// From the substation's heartbeat.
-  void set_degraded(SubstationId substation, bool is_degraded);
+  void set_health(SubstationId substation, SubstationHealth health);
   void set_equipment_state(SubstationId substation, EquipmentState state) {
     equipment_states_.at(substation) = state;
   }
@@ -140,7 +140,7 @@ class TelemetryStore {
   std::vector<TimePoint> heard_at_;
   std::vector<TimePoint> updated_at_;
   std::vector<TimePoint> resumed_at_;
-  std::vector<bool> is_degraded_;
+  std::vector<SubstationHealth> stated_health_;
   std::vector<EquipmentState> equipment_states_;
   TimePoint switched_at_{};
   /// When a branch end that reads closed last lost its power, or was first heard without any.

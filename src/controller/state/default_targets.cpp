@@ -5,6 +5,7 @@
 #include "arming/local_default/default_entry.hpp"
 #include "controller/state/statements.hpp"
 #include "scheme/protocol/balance_step.hpp"
+#include "scheme/protocol/default_layout.hpp"
 
 namespace ras {
 namespace {
@@ -89,6 +90,10 @@ PrefixEntry predict_default_targets(const LocalDefault& local_default,
   // first feeder. Either way those are open afterwards.
   for (const DefaultLoss& earlier : std::span(losses).first(losses.size() - 1)) {
     apply_default_loss(local_default.common, {}, earlier, {}, state);
+  }
+  // No controller knows a roster, so only the quotas can be predicted.
+  if (names_roster(event)) {
+    losses.back().shared_kw = max_default_kw;
   }
   std::span<const StackGap> gaps;
   if (base && base->image.header.default_table == entry.table) {

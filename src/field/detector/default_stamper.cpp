@@ -117,7 +117,7 @@ std::int64_t DefaultStamper::compute_loss_kw(const EventRecord& report) const {
 }
 
 std::optional<DefaultStart> DefaultStamper::make_start(const EventRecord& event) const {
-  if (state_.base_time == TimePoint{}) {
+  if (!has_base()) {
     return std::nullopt;
   }
   std::int64_t start_kw = state_.base_kw;
@@ -130,6 +130,27 @@ std::optional<DefaultStart> DefaultStamper::make_start(const EventRecord& event)
                           compute_layout_id(state_.default_table.value_or(provisioned_default_))),
                       static_cast<std::int32_t>(std::min<std::int64_t>(start_kw, max_default_kw)),
                       supply != state_.supplies.end() && supply->second.is_inverted};
+}
+
+std::optional<DefaultStart> DefaultStamper::make_start(const EventRecord& event,
+                                                       const RosterSummary* roster,
+                                                       const EventLog& events) const {
+  std::optional<DefaultStart> start = make_start(event);
+  if (!start || roster == nullptr) {
+    return start;
+  }
+  std::int64_t start_kw = 0;
+  for (const EventRecord& loss : events.find_events_since(roster->base_time)) {
+    // A table has shed for its events on the side of the quorum.
+    if (loss.table.version == default_version &&
+        loss.detected_at < event.detected_at - default_start_lag) {
+      start_kw += compute_loss_kw(loss);
+    }
+  }
+  start->roster_start = {
+      roster->roster, static_cast<std::int32_t>(std::min<std::int64_t>(start_kw, max_default_kw)),
+      roster->stack_kw};
+  return start;
 }
 
 }  // namespace ras

@@ -52,8 +52,13 @@ class DefaultStamper {
   void observe_power(const PointSample& sample);
   void add_report(const EventRecord& report);
 
-  /// Absent until the detector has held a table. The substations then use their own sums.
+  /// Whether the detector has ever held a table.
+  bool has_base() const { return state_.base_time != TimePoint{}; }
+  /// Absent without has_base. The substations then use their own sums.
   std::optional<DefaultStart> make_start(const EventRecord& event) const;
+  /// The same, with the event's start in roster unless that is null.
+  std::optional<DefaultStart> make_start(const EventRecord& event, const RosterSummary* roster,
+                                         const EventLog& events) const;
 
  private:
   void update_gap_layout();

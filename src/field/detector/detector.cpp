@@ -71,6 +71,14 @@ void Detector::handle_write_result(StoredFile /*file*/, bool is_durable, Duratio
   set_alarm(FieldAlarm::disk_failure, !is_durable);
 }
 
+void Detector::handle_message(const ReceivedMessage& received, Duration monotonic) {
+  FieldNode::handle_message(received, monotonic);
+  if (received.sender.role == Role::controller &&
+      std::holds_alternative<TimeReply>(received.message)) {
+    rosters_.add_round_trip(received.sender.index, get_time(monotonic));
+  }
+}
+
 void Detector::handle_relay_message(const RelayMessage& message, Duration age, Duration monotonic) {
   const TimePoint now = get_time(monotonic);
   const Instant received_at{monotonic - age, now - age};
@@ -90,16 +98,22 @@ void Detector::queue_detections(std::span<const Detection> detections) {
 }
 
 void Detector::report_event(const Detection& detection, TimePoint now) {
-  EventRecord event = stamper_.stamp(detection, tables_, clock_.get_start_time(), now);
+  const RosterSummary* const roster =
+      default_stamper_.has_base()
+          ? rosters_.find_roster(detection.id.contingency,
+                                 tables_.find_usable(detection.detected_at), events_, now)
+          : nullptr;
+  EventRecord event =
+      stamper_.stamp(detection, tables_, clock_.get_start_time(), now, roster == nullptr);
+  if (event.table.version == default_version) {
+    event.default_start = default_stamper_.make_start(event, roster, events_);
+  }
   event.max_clock_lead = clock_.get_max_lead();
   if (!clock_.is_confirmed()) {
     event.clock_correction = 0us;
   }
   event.manual_shed_kw = manual_sheds_.sum_load_kw(events_.choose_table(event));
   event.commanded_by = unit_commands_.find_cause(event, events_, tables_);
-  if (event.table.version == default_version) {
-    event.default_start = default_stamper_.make_start(event);
-  }
   events_.add_report(event, now);
   if (const EventRecord* const preferred = events_.find_loss(event)) {
     default_stamper_.add_report(*preferred);
@@ -200,6 +214,14 @@ bool Detector::process_message(const ReceivedMessage& received, TimePoint now) {
     unit_commands_.add_order(*order, now);
     return order->commanded_losses.has_value();
   }
+  if (const auto* const poll = std::get_if<RosterPoll>(&received.message)) {
+    rosters_.handle_poll(received.sender, *poll, now, actions_.messages);
+    return true;
+  }
+  if (const auto* const reply = std::get_if<RosterReply>(&received.message)) {
+    rosters_.handle_reply(received.sender, *reply, now);
+    return true;
+  }
   if (std::holds_alternative<LossHistory>(received.message)) {
     return true;
   }
@@ -270,6 +292,18 @@ void Detector::process_timer(TimePoint now) {
   queue_detections(losses_.handle_timer({clock_.get_monotonic(now), now}));
   send_reports(now);
   journal_.handle_timer(now, actions_.writes);
+  poll_field_nodes(now);
+}
+
+void Detector::poll_field_nodes(TimePoint now) {
+  // After a restart, only the journal shows that the scheme has run.
+  const bool may_poll =
+      clock_.is_checked() && default_stamper_.has_base() &&
+      layout_.substation_count != UINT32_MAX &&
+      (get_format_level() >= FormatLevel::level_1 || tables_.find_newest() == nullptr);
+  const EventRecord* const latest = events_.find_latest_armed(now);
+  rosters_.handle_timer(may_poll, now, latest != nullptr ? latest->detected_at : TimePoint{},
+                        actions_.messages);
 }
 
 void Detector::send_reports(TimePoint now) {
@@ -309,7 +343,8 @@ void Detector::send_power_readings(Instant now) {
 }
 
 TimePoint Detector::get_role_deadline() const {
-  return std::min({broadcaster_.get_deadline(), journal_.get_file_state().get_deadline(),
+  return std::min({broadcaster_.get_deadline(), rosters_.get_deadline(),
+                   journal_.get_file_state().get_deadline(),
                    get_time(std::min(losses_.get_deadline(), partner_link_.get_deadline()))});
 }
 

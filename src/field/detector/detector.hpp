@@ -6,6 +6,7 @@
 #include "field/detector/manual_sheds.hpp"
 #include "field/detector/partner_link.hpp"
 #include "field/detector/report_journal.hpp"
+#include "field/detector/roster_tracker.hpp"
 #include "field/detector/unit_commands.hpp"
 #include "field/field_node.hpp"
 #include "scheme/protocol/fragment_relay.hpp"
@@ -23,6 +24,7 @@ class Detector final : public FieldNode {
   Detector(NodeId self, SchemeLayout layout, std::vector<MonitoredElement> elements,
            const TableId& default_table, const ClockReading& clocks, ByteView journal = {});
 
+  void handle_message(const ReceivedMessage& received, Duration monotonic) override;
   void handle_relay_message(const RelayMessage& message, Duration age, Duration monotonic) override;
   void handle_stop(Duration /*monotonic*/) override { journal_.handle_stop(actions_.writes); }
   void handle_write_result(StoredFile file, bool is_durable, Duration monotonic) override;
@@ -48,6 +50,7 @@ class Detector final : public FieldNode {
   void restart_role_timers(TimePoint now) override {
     broadcaster_.restart_timers(now);
     partner_link_.restart_timer();
+    rosters_.restart(now);
     journal_.get_file_state().restart_timer(now);
   }
   void discard_tables() override {
@@ -58,6 +61,7 @@ class Detector final : public FieldNode {
   void queue_detections(std::span<const Detection> detections);
   void send_reports(TimePoint now);
   void send_power_readings(Instant now);
+  void poll_field_nodes(TimePoint now);
   void report_event(const Detection& detection, TimePoint now);
   void start_test(const TestOrder& order, TimePoint now);
 
@@ -75,6 +79,7 @@ class Detector final : public FieldNode {
   UnitCommands unit_commands_;
   EventBroadcaster broadcaster_;
   DefaultStamper default_stamper_;
+  RosterTracker rosters_{self_, layout_, clock_.get_start_time()};
   ReportJournal journal_{confirmations_, default_stamper_};
   TableServer table_server_{detector_repair_budget};
   FragmentForwarder forwarder_{self_};

@@ -32,7 +32,8 @@ void EventStamper::add_settlement(const Settlement& settlement) {
 }
 
 EventRecord EventStamper::stamp(const Detection& detection, const TableStore& tables,
-                                TimePoint started_at, TimePoint sent_at) const {
+                                TimePoint started_at, TimePoint sent_at,
+                                bool may_name_table) const {
   const TimePoint scheduled_snapshot = get_scheduled_snapshot(detection.detected_at);
   EventRecord event{.id = detection.id,
                     .detected_at = detection.detected_at,
@@ -48,7 +49,7 @@ EventRecord EventStamper::stamp(const Detection& detection, const TableStore& ta
   // An earlier run of this process may have acknowledged the table that is due, or the leader may
   // have settled it without this detector. Other sites then send their events with no hold, so an
   // older table must not become their version.
-  if (table == nullptr ||
+  if (table == nullptr || !may_name_table ||
       (is_successor_due(table->header, detection.detected_at) &&
        (started_at > scheduled_snapshot ||
         std::ranges::binary_search(table->header.unheard_detectors, detector_index_)))) {

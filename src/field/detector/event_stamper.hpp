@@ -26,7 +26,7 @@ class EventStamper {
 
   /// started_at is when this run of the detector began.
   EventRecord stamp(const Detection& detection, const TableStore& tables, TimePoint started_at,
-                    TimePoint sent_at) const;
+                    TimePoint sent_at, bool may_name_table = true) const;
 
  private:
   std::uint32_t detector_index_;

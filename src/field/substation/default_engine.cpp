@@ -45,6 +45,11 @@ bool DefaultEngine::adopt(const TableImage& image) {
     return false;
   }
   loop_share_ = LoopShare(*common, *zone, substation_id_);
+  std::int64_t zone_share_kw = 0;
+  for (const DefaultSubstation& listed : zone->substations) {
+    zone_share_kw += listed.share_kw;
+  }
+  zone_share_ = {zone_id, std::min<std::int64_t>(zone_share_kw, max_default_kw)};
   const auto own =
       std::ranges::find(zone->substations, substation_id_, &DefaultSubstation::substation);
   substation_ = own == zone->substations.end() ? DefaultSubstation{} : std::move(*own);
@@ -179,14 +184,62 @@ DefaultDemand DefaultEngine::count_loss(const EventRecord& event, TimePoint now)
     carry_kw_ = 0;
   }
   decay_relief(now);
-  state_.loss_kw = get_start_kw(event);
+  const std::int64_t start_kw = state_.loss_kw = get_start_kw(event);
   DefaultDemand demand = apply_loss(event);
-  demand.share_kw = has_layout(event) ? demand.share_kw : 0;
+  if (!has_layout(event)) {
+    demand.share_kw = 0;
+  } else if (names_roster(event)) {
+    demand.share_kw = compute_split_share_kw(event, start_kw);
+  }
   return demand;
+}
+
+std::int64_t DefaultEngine::compute_split_share_kw(const EventRecord& event,
+                                                   std::int64_t start_kw) const {
+  const RosterStart& start = *event.default_start->roster_start;
+  const LossInterval losses{std::clamp(event.default_start->start_kw, 0, max_default_kw), start_kw,
+                            state_.loss_kw};
+  const RosterShare* const share = roster_shares_.find_share(start.roster);
+  return share != nullptr ? compute_roster_share_kw(common_, start, *share, losses)
+                          : compute_excess_share_kw(common_, substation_, start, losses);
+}
+
+std::optional<RosterReply> DefaultEngine::answer_poll(NodeId coordinator, const RosterPoll& poll) {
+  const std::pair key(coordinator, poll.sent_at);
+  if (common_.secure_deficit_kw == 0 || std::exchange(answered_poll_, key) == key) {
+    return std::nullopt;
+  }
+  if (poll.share) {
+    roster_shares_.add_share(*poll.share);
+  }
+  measure_loads();
+  std::int64_t load_kw = 0;
+  for (const std::int32_t feeder_kw : load_kw_) {
+    load_kw += std::max(0, feeder_kw);
+  }
+  return RosterReply{
+      poll.sent_at,
+      coordinator,
+      original_interval_.start_kw,
+      original_interval_.share_kw,
+      substation_.share_kw,
+      common_.stack_kw,
+      get_planned_share().share_kw > 0
+          ? static_cast<std::int32_t>(std::min<std::int64_t>(load_kw, max_default_kw))
+          : 0,
+      history_.base_time,
+      zone_share_.first,
+      zone_share_.second};
 }
 
 // A default from before format level 1 can be in nodes that know no DefaultStart.
 bool DefaultEngine::has_layout(const EventRecord& event) const {
+  // Outside the roster, the substations that hold a live table agree on the layout of that table.
+  if (names_roster(event) &&
+      (roster_shares_.find_share(event.default_start->roster_start->roster) != nullptr ||
+       event.detected_at <= history_.base_time + timing::table_life)) {
+    return true;
+  }
   return !event.default_start || common_.secure_deficit_kw == 0 ||
          event.default_start->layout == history_.gap_layout.value_or(default_layout_);
 }

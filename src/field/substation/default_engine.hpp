@@ -3,6 +3,7 @@
 #include "field/substation/breaker_bank.hpp"
 #include "field/substation/default_history.hpp"
 #include "field/substation/loop_share.hpp"
+#include "field/substation/roster_shares.hpp"
 #include "scheme/protocol/table_fragments.hpp"
 #include "scheme/table/default_rule.hpp"
 
@@ -29,6 +30,10 @@ class DefaultEngine {
   LossCount get_loss_count() const;
   /// Continues from the summed loss before a restart, as the other substations do.
   void restore_loss(std::int64_t loss_kw, const DefaultHistory& history);
+
+  /// Keeps the poll's share. Returns no reply with a default from before format level 1, or if this
+  /// is the poll that was answered last.
+  std::optional<RosterReply> answer_poll(NodeId coordinator, const RosterPoll& poll);
 
   /// Counts an event whose feeders a table has selected, unless it is a test.
   void record_loss(const EventRecord& event, TimePoint now);
@@ -78,6 +83,8 @@ class DefaultEngine {
   DefaultLoss make_loss(const EventRecord& event) const;
   DefaultDemand apply_loss(const EventRecord& event);
   DefaultDemand count_loss(const EventRecord& event, TimePoint now);
+  /// The part of a loss that falls on this substation, for a report that names a roster.
+  std::int64_t compute_split_share_kw(const EventRecord& event, std::int64_t start_kw) const;
   /// The summed loss from which the event's interval starts.
   std::int64_t get_start_kw(const EventRecord& event) const;
   void select_table_feeders(const ArmingTable& table, const EventRecord& event);
@@ -105,6 +112,10 @@ class DefaultEngine {
   std::optional<TableId> gaps_default_id_;
   /// That of the default with no gaps.
   std::uint32_t default_layout_ = 0;
+  /// The zone in the default, and the sum of its shares.
+  std::pair<ZoneId, std::int32_t> zone_share_;
+  RosterShares roster_shares_;
+  std::pair<NodeId, TimePoint> answered_poll_;
   DefaultState state_;
   std::int64_t carry_kw_ = 0;
   std::int64_t held_quota_kw_ = 0;

@@ -25,7 +25,8 @@ SubstationNode::SubstationNode(NodeId self, SchemeLayout layout, ZoneId zone,
       units_(units),
       underfrequency_relay_(feeders),
       local_default_(self.index, zone, breakers_),
-      provisioned_default_id_(provisioned_default.id) {
+      provisioned_default_id_(provisioned_default.id),
+      fragment_received_at_(clocks.monotonic) {
   if (!adopt_default_table(provisioned_default)) {
     throw InputError("the local default has no valid section for zone {}", zone);
   }
@@ -102,6 +103,9 @@ void SubstationNode::handle_message(const ReceivedMessage& received, Duration mo
     }
     controller_heard_at_ = monotonic;
   }
+  if (std::holds_alternative<TableFragment>(received.message)) {
+    fragment_received_at_ = monotonic;
+  }
   FieldNode::handle_message(received, monotonic);
 }
 
@@ -148,6 +152,8 @@ void SubstationNode::complete_heartbeat(Heartbeat& heartbeat) {
   if (const auto interval = underfrequency_relay_.get_scan().get_interval()) {
     heartbeat.frequency_scan_ms = std::clamp<std::int64_t>(*interval / 1ms, 1, UINT16_MAX);
   }
+  heartbeat.receives_no_tables =
+      clock_.get_monotonic(heartbeat.sent_at) > fragment_received_at_ + 2 * timing::table_period;
   report_unclosed_feeders(heartbeat);
   exemption_reporter_.add_report(heartbeat);
   if (!clock_.is_confirmed()) {
@@ -177,11 +183,26 @@ void SubstationNode::complete_heartbeat(Heartbeat& heartbeat) {
   heartbeat.is_close_blocked = needs_controller || journal_.get_file_state().has_failed();
 }
 
+// A substation that lacks the time would act on no event.
+void SubstationNode::answer_poll(NodeId coordinator, const RosterPoll& poll, TimePoint now) {
+  if (poll.recipient != self_ || !clock_.is_checked() ||
+      std::chrono::abs(now - poll.sent_at) > timing::scale_to_network(roster_poll_life)) {
+    return;
+  }
+  if (const auto reply = local_default_.answer_poll(coordinator, poll)) {
+    actions_.messages.push_back({Destination::to_node(coordinator), *reply});
+  }
+}
+
 bool SubstationNode::process_message(const ReceivedMessage& received, TimePoint now) {
   if (const auto* const history = std::get_if<LossHistory>(&received.message)) {
     for (const EventRecord& report : history->events) {
       trips_.record_missed_loss(report, now);
     }
+    return true;
+  }
+  if (const auto* const poll = std::get_if<RosterPoll>(&received.message)) {
+    answer_poll(received.sender, *poll, now);
     return true;
   }
   const auto* const order = std::get_if<BreakerOrder>(&received.message);

@@ -56,6 +56,7 @@ class SubstationNode final : public FieldNode {
   bool is_controller_silent(Duration monotonic) const;
   bool adopt_default_table(const TableImage& image);
   void store_default_table(TableImage image, TimePoint now);
+  void answer_poll(NodeId coordinator, const RosterPoll& poll, TimePoint now);
   void report_unclosed_feeders(Heartbeat& heartbeat);
   void reserve_for_table(const CachedTable& table);
   void evaluate_events(TimePoint now);
@@ -92,6 +93,7 @@ class SubstationNode final : public FieldNode {
   std::size_t reported_opening_count_ = 0;
   /// On the monotonic clock.
   Duration controller_heard_at_{};
+  Duration fragment_received_at_;
 
   const SubstationContext context_{clock_,         tables_,   events_,  table_receiver_,
                                    confirmations_, breakers_, journal_, actions_.commands,

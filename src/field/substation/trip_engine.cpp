@@ -6,6 +6,7 @@
 
 #include "field/substation/target_guard.hpp"
 #include "scheme/protocol/balance_step.hpp"
+#include "scheme/protocol/default_layout.hpp"
 #include "scheme/protocol/handover.hpp"
 #include "scheme/protocol/target_bitmap.hpp"
 #include "scheme/protocol/timing.hpp"
@@ -144,9 +145,11 @@ bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool 
   if (prefix.table.version == default_version || (is_degraded && table == nullptr)) {
     // A degraded substation has no choice of version to wait for. One that has just started would
     // use the bitmap of any version that another detector names within the hold. One that lacks
-    // the report's layout waits for the preferred report.
+    // the report's layout waits for the preferred report. So does one that is given a roster: once
+    // the split has ended, the partner's report can name a table that sheds the loss elsewhere.
     if ((is_degraded && yields_to_version(live, event, prefix.table.version, now)) ||
-        ((!is_degraded || yields_to_partner(event) || !local_default_.has_layout(event)) &&
+        ((!is_degraded || yields_to_partner(event) || !local_default_.has_layout(event) ||
+          names_roster(event)) &&
          is_held(prefix, now))) {
       return false;
     }

@@ -15,6 +15,11 @@ namespace ras {
 /// in flight. Each substation adds those that it has counted.
 inline constexpr Duration default_start_lag = 1s;
 
+/// No node uses a table for such a report; see protocol/roster_messages.hpp.
+inline bool names_roster(const EventRecord& event) {
+  return event.default_start && event.default_start->roster_start;
+}
+
 /// The amounts of the gaps follow the load from table to table, so only their positions count.
 std::uint32_t compute_layout_id(const TableId& default_table, std::span<const StackGap> gaps = {});
 

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "scheme/protocol/balance_step.hpp"
+#include "scheme/protocol/default_layout.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
@@ -118,6 +119,9 @@ const EventRecord* EventLog::find_latest_armed(TimePoint time) const {
 }
 
 TableId EventLog::get_named_table(const EventRecord& event) const {
+  if (names_roster(event)) {
+    return {};
+  }
   return event.table.version != default_version ? event.table : find_own_table_(event.detected_at);
 }
 
@@ -134,7 +138,7 @@ TableId EventLog::choose_table(const EventRecord& event) const {
   for (const EventRecord& earlier : earlier_events) {
     newest = is_usable(earlier.table) ? std::max(newest, earlier.table) : newest;
   }
-  if (!is_usable(newest)) {
+  if (!is_usable(newest) || names_roster(event)) {
     return {};
   }
   // Nodes can have different own tables for a report that names none. So such a report chooses the

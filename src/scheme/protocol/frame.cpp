@@ -39,6 +39,8 @@ constexpr std::array<TypePolicy, std::variant_size_v<Message>> policies = {{
     {Scheme::mac, {true, false, false}},                   // Endorsement
     {Scheme::signature, {true, false, false}},             // ManualShedNotice
     {Scheme::mac, {true, false, false}},                   // FragmentRelay
+    {Scheme::signature, {false, true, false}},             // RosterPoll
+    {Scheme::signature, {false, true, true}},              // RosterReply
 }};
 
 // A notice's times and table IDs travel as differences, which MessagePack stores in fewer bytes:

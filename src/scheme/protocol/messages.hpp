@@ -11,6 +11,7 @@
 #include "scheme/protocol/breaker_opening.hpp"
 #include "scheme/protocol/element_status.hpp"
 #include "scheme/protocol/format_level.hpp"
+#include "scheme/protocol/roster_messages.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/default_state.hpp"
 
@@ -45,11 +46,13 @@ struct DefaultStart {
   std::int32_t start_kw = 0;
   /// The detector measured a negative power while its last table had the element supplying.
   bool is_inverted = false;
+  /// Present if the detector's side of a split has a roster.
+  std::optional<RosterStart> roster_start;
 
   static constexpr std::size_t min_field_count = 2;
 
   auto operator<=>(const DefaultStart&) const = default;
-  RAS_FIELDS(layout, start_kw, is_inverted)
+  RAS_FIELDS(layout, start_kw, is_inverted, roster_start)
 };
 
 /// Who has made an EventRecord; see protocol/signed_reports.hpp.
@@ -240,7 +243,7 @@ using Statement = std::variant<EventRecord, Selection, UncommandedOpening>;
 struct Confirmation {
   /// These two keep it and its Acknowledgement within one datagram.
   static constexpr std::size_t max_event_count = 4;
-  static constexpr std::size_t max_trip_count = 15;
+  static constexpr std::size_t max_trip_count = 14;
 
   std::vector<EventRecord> events;
   std::vector<TripRecord> trips;
@@ -457,12 +460,14 @@ struct Heartbeat {
   bool needs_frequency = false;
   /// From a substation: the scan of its frequency meter; 0 until that is measured.
   std::uint16_t frequency_scan_ms = 0;
+  /// From a substation to which no fragment of any table has come for two periods.
+  bool receives_no_tables = false;
 
   RAS_FIELDS(sent_at, time_request, newest_table, newest_table_received_at, default_table,
              alarm_mask, drop_counts, key_epochs, failed_paths, timing_digest, elements,
              provisioned_model, openings, is_close_blocked, journal_version, failed_restoration_at,
              unclosed_feeders, supported_format_level, exemptions, needs_frequency,
-             frequency_scan_ms)
+             frequency_scan_ms, receives_no_tables)
 };
 
 /// To the sender of a Heartbeat that has a time_request.
@@ -665,9 +670,10 @@ struct ManualShedNotice {
 };
 
 /// The index of an alternative is its wire type: append only.
-using Message = std::variant<EventNotice, Telemetry, Confirmation, Acknowledgement, BreakerOrder,
-                             TestOrder, Heartbeat, TimeReply, Settlement, TableFragment,
-                             TableRequest, PeerPacket, DetectorTimeReply, LossHistory,
-                             PowerReadings, Endorsement, ManualShedNotice, FragmentRelay>;
+using Message =
+    std::variant<EventNotice, Telemetry, Confirmation, Acknowledgement, BreakerOrder, TestOrder,
+                 Heartbeat, TimeReply, Settlement, TableFragment, TableRequest, PeerPacket,
+                 DetectorTimeReply, LossHistory, PowerReadings, Endorsement, ManualShedNotice,
+                 FragmentRelay, RosterPoll, RosterReply>;
 
 }  // namespace ras

@@ -54,7 +54,14 @@ std::vector<Message> make_sample_messages() {
           LossHistory{{EventRecord{.id = {0, 1}, .detected_at = sample_time, .power_kw = 1000}}},
           PowerReadings{sample_time, {Role::detector, 0}, {{0, 100, 100}}},
           Endorsement{{0, 1}, {{2, Signature{}}}, true},
-          ManualShedNotice{1, sample_time, 5000}};
+          ManualShedNotice{1, sample_time, 5000},
+          RosterPoll{sample_time, {Role::substation, 0}, true, RosterShare{7, 0, 5000, true}},
+          RosterPoll{sample_time,
+                     {Role::detector, 0},
+                     true,
+                     {},
+                     RosterSummary{7, sample_time, 5000, false, sample_time, {true, false}}},
+          RosterReply{sample_time, {Role::detector, 0}, 0, 4000, 4000, 8000, 5000}};
 }
 
 KeyRing make_sample_keys(NodeId node) {

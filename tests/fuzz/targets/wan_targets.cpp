@@ -73,6 +73,8 @@ std::vector<Bytes> make_envelope_seeds() {
                                  ? NodeId{}
                                  : substation;
     Authenticator& other_side = std::holds_alternative<DetectorTimeReply>(message) ||
+                                        std::holds_alternative<RosterPoll>(message) ||
+                                        std::holds_alternative<RosterReply>(message) ||
                                         std::holds_alternative<LossHistory>(message)
                                     ? detector_side
                                     : controller_side;

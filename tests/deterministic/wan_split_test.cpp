@@ -1,0 +1,140 @@
+// On this grid, contingency 0 is an import of 550 MW in zone 2, and 2 is one of 240 MW in zone 0.
+// The default's stack and the tables' balance list both start in zone 0.
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "sim/deterministic/simulation.hpp"
+
+namespace ras::sim::deterministic {
+namespace {
+
+constexpr std::string_view quorum_side =
+    R"(["zone:0", "zone:1", "zone:3", "controller:0", "controller:1"])";
+constexpr std::string_view minority_side = R"(["zone:2", "zone:4", "zone:5", "controller:2"])";
+
+struct SplitOutcome {
+  /// Of the feeders that opened within 100 ms of a loss.
+  double timely_mw = 0;
+  double lost_mw = 0;
+  std::set<ZoneId> zones;
+  audit::PhysicalOutcome physical;
+};
+
+SplitOutcome simulate_split(std::string_view partition, int duration_s, std::string_view steps) {
+  SimulatedRun run = simulate_scenario(parse_scenario(fmt::format(R"(
+duration_s = {}
+seed = 8801
+grid = {{substations = 60, zones = 6, feeders = 300, contingencies = 20}}
+system = {{controllers = 3, telemetry_per_s = 1000}}
+step = [{{at_s = 1, action = "partition", {}}}, {}])",
+                                                                  duration_s, partition, steps)));
+  EXPECT_THAT(run.findings.violations, testing::IsEmpty());
+  SplitOutcome outcome{.physical = run.findings.physical_outcome};
+  const auto& losses = run.records["detections"];
+  for (const auto& loss : losses) {
+    outcome.lost_mw += loss.at("power_mw").get<double>();
+  }
+  for (const auto& command : run.records["breakers"]) {
+    const auto is_timely = [&](const nlohmann::json& loss) {
+      return command.at("event_id") == loss.at("event_id") &&
+             command.at("time_us") <= loss.at("time_us").get<std::int64_t>() + 100'000;
+    };
+    if (command.at("operated") == true && command.at("command") == "trip" &&
+        std::ranges::any_of(losses, is_timely)) {
+      outcome.timely_mw += command.at("load_mw").get<double>();
+      outcome.zones.insert(command.at("zone").get<ZoneId>());
+    }
+  }
+  return outcome;
+}
+
+/// No backstop has shed, and the entries are the lost supply less at most one headroom.
+void expect_complete_entries(const SplitOutcome& outcome) {
+  constexpr double headroom_mw = 150;
+  EXPECT_GT(outcome.timely_mw, outcome.lost_mw - headroom_mw);
+  EXPECT_LT(outcome.timely_mw, 1.05 * outcome.lost_mw);
+  EXPECT_NEAR(outcome.physical.sum_shed_mw(), outcome.timely_mw, 0.01);
+  EXPECT_TRUE(outcome.physical.is_secure());
+}
+
+struct SplitDirection {
+  const char* name;
+  std::string partition;
+};
+
+SplitDirection make_direction(const char* name, std::string_view source,
+                              std::string_view destination, bool is_one_way) {
+  return {name,
+          fmt::format("nodes = {}, from = {}, one_way = {}", source, destination, is_one_way)};
+}
+
+using WanSplit = testing::TestWithParam<SplitDirection>;
+
+INSTANTIATE_TEST_SUITE_P(
+    Simulation, WanSplit,
+    testing::Values(make_direction("TwoWay", quorum_side, minority_side, false),
+                    make_direction("MinorityCannotSend", minority_side, quorum_side, true),
+                    make_direction("MinorityCannotReceive", quorum_side, minority_side, true)),
+    [](const auto& parameter_info) { return parameter_info.param.name; });
+
+TEST_P(WanSplit, SideWithoutAQuorumShedsForItsOwnLossBeforeItsTableExpires) {
+  const SplitOutcome outcome = simulate_split(
+      GetParam().partition, 12, R"({at_s = 7, action = "trip", contingencies = [0]})");
+  expect_complete_entries(outcome);
+  EXPECT_THAT(outcome.zones, testing::IsSubsetOf({2, 4, 5}));
+}
+
+TEST_P(WanSplit, SimultaneousLossesOnBothSidesUseOneHeadroom) {
+  expect_complete_entries(simulate_split(
+      GetParam().partition, 19, R"({at_s = 14, action = "trip", contingencies = [1, 2]})"));
+}
+
+TEST_P(WanSplit, LaterLossesPassOverTheFeedersThatAreOpen) {
+  expect_complete_entries(simulate_split(GetParam().partition, 27, R"(
+{at_s = 14, action = "trip", contingencies = [1, 5, 7], offsets_ms = [0, 60, 1300]},
+{at_s = 22, action = "trip", contingencies = [0]})"));
+}
+
+TEST_P(WanSplit, LossJustAfterTheEndIsShedForOnce) {
+  // At some of these times, only one of the site's detectors has fetched a table.
+  for (const double time_s : {15.1, 15.3, 15.5, 15.7}) {
+    SCOPED_TRACE(time_s);
+    expect_complete_entries(simulate_split(GetParam().partition, 20,
+                                           fmt::format(R"(
+{{at_s = 15, action = "heal"}},
+{{at_s = {}, action = "trip", contingencies = [0]}})",
+                                                       time_s)));
+  }
+}
+
+TEST_P(WanSplit, AnotherDetectorTakesOverFromTheCoordinator) {
+  for (const char side : {'A', 'B'}) {
+    expect_complete_entries(simulate_split(GetParam().partition, 27,
+                                           fmt::format(R"(
+{{at_s = 8, action = "kill", nodes = "detectors:{}"}},
+{{at_s = 22, action = "trip", contingencies = [0]}})",
+                                                       side)));
+  }
+}
+
+// Zone 2 has less load than the import, and is cut off from every controller.
+TEST(WanSplitOfOneZone, OtherSubstationsThatHearTheEventShedWhatTheZoneCannot) {
+  const SplitOutcome outcome = simulate_split(
+      R"(nodes = ["controllers", "zone:0", "zone:1", "zone:3", "zone:4", "zone:5"], from = "zone:2", one_way = true)",
+      21, R"({at_s = 16, action = "trip", contingencies = [0]})");
+  expect_complete_entries(outcome);
+  EXPECT_THAT(outcome.zones, testing::IsSupersetOf({0, 2}));
+}
+
+// The table's targets for contingency 2 are all on the side that has lost the controllers.
+TEST(WanSplitOfOneZone, TableStaysInUseWhileItsTargetsAreInReach) {
+  SplitOutcome outcome = simulate_split(
+      R"(nodes = ["controllers", "zone:5"], from = ["zone:0", "zone:1", "zone:2", "zone:3", "zone:4"])",
+      12, R"({at_s = 7, action = "trip", contingencies = [2]})");
+  expect_complete_entries(outcome);
+  EXPECT_EQ(outcome.physical.shed_mw["default"], 0);
+}
+
+}  // namespace
+}  // namespace ras::sim::deterministic

@@ -9,6 +9,7 @@
 #include "arming/parallel_for.hpp"
 #include "arming/reporting/alarm_text.hpp"
 #include "arming/reporting/generator_advice.hpp"
+#include "arming/table_plan.hpp"
 #include "grid/ac_data.hpp"
 #include "scheme/table/entry.hpp"
 
@@ -139,6 +140,19 @@ void reduce_allowances(const GridModel& model, const ContingencyDetails& single,
   }
 }
 
+/// A table takes the units that a check has chosen, but the next check can start before that table
+/// exists. It would then choose the former units again, and the two sets would alternate.
+TablePlan adopt_checked_units(TablePlan plan, const AcCorrections& previous) {
+  for (ContingencyId id = 0; id < plan.singles.size(); ++id) {
+    KeptSingle& single = plan.singles[id];
+    if (const auto units = previous.find_checked_units(id); units && *units != single.units) {
+      single.units = *units;
+      single.feeders = previous.checked_entries[id];
+    }
+  }
+  return plan;
+}
+
 std::vector<ArmingAlarm> list_intact_alarms(const AcStudy& study) {
   const GridModel& model = study.get_model();
   if (!study.get_intact()) {
@@ -168,6 +182,11 @@ AcFindings run_ac_check(const GridModel& model, const GridSnapshot& snapshot,
   AcCorrections& corrections = findings.corrections;
   corrections.branch_limits_mw = study.compute_branch_limits_mw();
   corrections.requirements.resize(model.contingencies.size());
+  TablePlan plan;
+  if (options.kept_plan != nullptr && options.ac_corrections != nullptr) {
+    plan = adopt_checked_units(*options.kept_plan, *options.ac_corrections);
+    options.kept_plan = &plan;
+  }
   options.ac_corrections = &corrections;
   options.includes_combinations = false;
 

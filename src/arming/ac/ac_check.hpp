@@ -9,6 +9,7 @@
 namespace ras {
 
 /// The model must have AC data. The findings do not depend on the number of threads.
+/// options.ac_corrections, if not null, are those of the previous check.
 AcFindings run_ac_check(const GridModel& model, const GridSnapshot& snapshot,
                         const Settings& settings, ComputeOptions options);
 

@@ -3,6 +3,7 @@
 // What the AC check asks of the DC calculation of a table.
 
 #include <map>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -56,11 +57,16 @@ struct AcCorrections {
     const auto found = unit_sets.find({id, units});
     return found != unit_sets.end() && found->second.has_failed;
   }
-  /// Whether checked_entries has an entry of the contingency with these units.
-  bool is_checked(ContingencyId id, const UnitSet& units) const {
+  /// The units of the contingency's entry in checked_entries, or nullopt if that has no entry.
+  std::optional<UnitSet> find_checked_units(ContingencyId id) const {
+    if (id >= checked_entries.size()) {
+      return std::nullopt;
+    }
     const auto found = checked_units.find(id);
-    return id < checked_entries.size() &&
-           (found == checked_units.end() ? units.empty() : found->second == units);
+    return found == checked_units.end() ? UnitSet{} : found->second;
+  }
+  bool is_checked(ContingencyId id, const UnitSet& units) const {
+    return find_checked_units(id) == units;
   }
 };
 

@@ -73,7 +73,9 @@ bool SinglePlanner::needs_comparison(ContingencyId id) const {
   }
   return !candidates_[id].empty() &&
          ((!single.is_secure && !std::ranges::equal(candidates_[id], kept->candidates)) ||
-          (corrections_ != nullptr && corrections_->has_failed(id, kept->units)));
+          (corrections_ != nullptr &&
+           (corrections_->has_failed(id, kept->units) ||
+            corrections_->find_checked_units(id).value_or(kept->units) != kept->units)));
 }
 
 void SinglePlanner::store_plan(TablePlan& plan) const {

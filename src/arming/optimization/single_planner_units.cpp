@@ -14,9 +14,8 @@ namespace {
 constexpr double single_headroom_share = 0.5;
 /// Each sheds more to make up for the substation with the most load, and can find another one.
 constexpr int max_silent_attempt_count = 4;
-/// The kept units, or else those that the AC check has solved, may cost this much more than other
-/// ones.
-constexpr double max_checked_cost_ratio = 1.05;
+/// The kept units may cost this much more than other ones.
+constexpr double max_kept_unit_cost_ratio = 1.05;
 
 }  // namespace
 
@@ -142,17 +141,24 @@ void SinglePlanner::compare_candidates(ContingencyId id) {
       return HUGE_VAL;
     }
     const KeptSingle* const kept = find_kept_single(id);
-    const bool is_preferred = kept != nullptr
-                                  ? kept->units == units
-                                  : corrections_ != nullptr && corrections_->is_checked(id, units);
-    return plan_with_units(id, indices).cost / (is_preferred ? max_checked_cost_ratio : 1);
+    const bool is_kept = kept != nullptr && kept->units == units;
+    return plan_with_units(id, indices).cost / (is_kept ? max_kept_unit_cost_ratio : 1);
   };
+  // Other units may look cheaper only because the AC check has not corrected them. So only that
+  // check tries them, before it has any checked entry.
+  if (const auto checked =
+          corrections_ != nullptr ? corrections_->find_checked_units(id) : std::nullopt) {
+    const std::optional<UnitIndices> indices = unit_trips_->find_indices(*checked);
+    if (indices && std::isfinite(compute_cost(*checked, *indices))) {
+      return;
+    }
+  }
   UnitIndices best;
   double best_cost = compute_cost({}, {});
   for (const UnitSet& units : candidates_[id]) {
     const std::optional<UnitIndices> indices = unit_trips_->find_indices(units);
     if (!indices || unit_trips_->sum_values(*indices, &AvailableUnit::cost) >=
-                        max_checked_cost_ratio * best_cost) {
+                        max_kept_unit_cost_ratio * best_cost) {
       continue;
     }
     if (const double cost = compute_cost(units, *indices); cost < best_cost) {

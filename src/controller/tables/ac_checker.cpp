@@ -52,13 +52,14 @@ std::optional<Computation> AcChecker::start_check(std::shared_ptr<const GridSnap
       ComputationKind::ac_check,
       [&model = *model_, snapshot = std::move(snapshot), settings = history.settings.back(),
        local_default = history.default_table, newest = history.find_newest_table(),
-       level = history.format_level, previous = findings_, plans = std::move(plans),
-       check_number = check_count_++](std::size_t thread_count) {
+       level = history.format_level, previous = get_findings(started_revision_),
+       plans = std::move(plans), check_number = check_count_++](std::size_t thread_count) {
         const ComputedTable credited = decode_stored_table(*local_default);
         const ComputeOptions options =
             plans.add_to({.default_table = &credited,
                           .thread_count = (thread_count + 1) / 2,
-                          .uses_level_1_rule = uses_level_1_rule(level)});
+                          .uses_level_1_rule = uses_level_1_rule(level),
+                          .ac_corrections = previous ? &previous->corrections : nullptr});
         auto findings = std::make_shared<AcFindings>(
             run_ac_check(model, *snapshot, settings->settings, options));
         if (newest) {

@@ -25,6 +25,10 @@ constexpr std::ptrdiff_t max_requirement_count = 20;
 /// The progress of one contingency, with one set of units, through the rounds.
 class SingleCheck {
  public:
+  /// The table starts with the previous check's requirements, which the first solution replaces.
+  void inherit_requirements() { has_inherited_ = true; }
+  bool has_inherited_requirements() const { return has_inherited_; }
+
   /// Solves the entry unless it is that of the last round.
   void solve_entry(const AcStudy& study, ContingencyId id, std::vector<FeederId> entry,
                    const UnitSet& units, const Settings& settings, AcPairScreen& screen) {
@@ -33,7 +37,7 @@ class SingleCheck {
       result_ = ac_case.result;
       screen.set_single(id, ac_case);
       unhandled_ = aim_ == Aim::none ? std::vector<AcViolation>{}
-                                     : list_violations(study, ac_case, settings);
+                                     : list_violations(study, ac_case, settings, has_inherited_);
       entry_ = std::move(entry);
     }
   }
@@ -52,7 +56,7 @@ class SingleCheck {
       unhandled_.clear();
       return true;
     }
-    const bool has_changed = !unhandled_.empty();
+    const bool has_changed = std::exchange(has_inherited_, false) || !unhandled_.empty();
     // Earlier rows stay, as cutting planes. Otherwise two entries can alternate for ever.
     std::ranges::move(std::exchange(unhandled_, {}), std::back_inserter(violations_));
     if (std::ssize(violations_) > max_requirement_count) {
@@ -94,6 +98,7 @@ class SingleCheck {
   std::vector<AcViolation> unhandled_;
   std::vector<AcViolation> violations_;
   Aim aim_ = Aim::target;
+  bool has_inherited_ = false;
 };
 
 /// The checks of one contingency. A requirement holds only for the units that it was found with.
@@ -111,6 +116,17 @@ class ContingencyChecks {
   /// Of the last entry.
   const UnitSet& get_units() const { return units_; }
   SingleCheck& get_check() { return checks_[units_]; }
+
+  /// Without the previous requirements, the first round would remove the feeders that meet them.
+  void inherit_requirements(ContingencyId id, const AcCorrections& previous,
+                            AcCorrections& corrections) {
+    const std::optional<UnitSet> units = previous.find_checked_units(id);
+    if (const auto rows = previous.get_requirements(id, units.value_or(UnitSet{}));
+        units && !rows.empty()) {
+      corrections.set_requirements(id, *units, {rows.begin(), rows.end()});
+      checks_[*units].inherit_requirements();
+    }
+  }
 
  private:
   UnitSet units_;
@@ -140,14 +156,13 @@ void reduce_allowances(const GridModel& model, const ContingencyDetails& single,
   }
 }
 
-/// A table takes the units that a check has chosen, but the next check can start before that table
-/// exists. It would then choose the former units again, and the two sets would alternate.
-TablePlan adopt_checked_units(TablePlan plan, const AcCorrections& previous) {
+/// A table takes the entries that a check has solved, but the next check can start before that
+/// table exists. From the older plan it would arrive at other entries, and the two would alternate.
+TablePlan adopt_checked_entries(TablePlan plan, const AcCorrections& previous) {
   for (ContingencyId id = 0; id < plan.singles.size(); ++id) {
-    KeptSingle& single = plan.singles[id];
-    if (const auto units = previous.find_checked_units(id); units && *units != single.units) {
-      single.units = *units;
-      single.feeders = previous.checked_entries[id];
+    if (std::optional<UnitSet> units = previous.find_checked_units(id)) {
+      plan.singles[id].units = std::move(*units);
+      plan.singles[id].feeders = previous.checked_entries[id];
     }
   }
   return plan;
@@ -182,16 +197,21 @@ AcFindings run_ac_check(const GridModel& model, const GridSnapshot& snapshot,
   AcCorrections& corrections = findings.corrections;
   corrections.branch_limits_mw = study.compute_branch_limits_mw();
   corrections.requirements.resize(model.contingencies.size());
+  std::vector<ContingencyChecks> checks(model.contingencies.size());
   TablePlan plan;
-  if (options.kept_plan != nullptr && options.ac_corrections != nullptr) {
-    plan = adopt_checked_units(*options.kept_plan, *options.ac_corrections);
-    options.kept_plan = &plan;
+  if (const AcCorrections* const previous = options.ac_corrections) {
+    for (ContingencyId id = 0; id < checks.size(); ++id) {
+      checks[id].inherit_requirements(id, *previous, corrections);
+    }
+    if (options.kept_plan != nullptr) {
+      plan = adopt_checked_entries(*options.kept_plan, *previous);
+      options.kept_plan = &plan;
+    }
   }
   options.ac_corrections = &corrections;
   options.includes_combinations = false;
 
   const double margin = settings.branch_margin_percent / 100;
-  std::vector<ContingencyChecks> checks(model.contingencies.size());
   const UnitCandidates* const candidates = options.unit_candidates;
   const std::size_t candidate_count = candidates != nullptr ? candidates->size() : 0;
   const int round_count = candidate_count > 0 ? max_unit_round_count : max_round_count;
@@ -225,6 +245,9 @@ AcFindings run_ac_check(const GridModel& model, const GridSnapshot& snapshot,
   for (ContingencyId id = 0; id < checks.size(); ++id) {
     const AcFinding& finding = findings.singles.emplace_back(checks[id].get_check().get_finding());
     corrections.checked_entries.push_back(checks[id].get_check().get_entry());
+    if (checks[id].get_check().has_inherited_requirements()) {
+      corrections.set_requirements(id, checks[id].get_units(), {});
+    }
     if (!checks[id].get_units().empty()) {
       corrections.checked_units[id] = checks[id].get_units();
     }

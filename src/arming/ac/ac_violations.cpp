@@ -14,6 +14,9 @@ constexpr double voltage_margin_pu = 0.005;
 /// needs another round. The first is a fraction of the rating.
 constexpr double loading_overshoot = 0.002;
 constexpr double voltage_overshoot_pu = 0.001;
+/// See includes_near_limits. The first is a fraction of the rating.
+constexpr double near_loading = 0.05;
+constexpr double near_voltage_pu = 0.02;
 constexpr int continuation_step_count = 5;
 
 struct Excess {
@@ -25,6 +28,15 @@ struct Excess {
   double target = 0;
 };
 
+/// amount is beyond the limit. An element that is inside its margin needs no overshoot.
+Excess make_excess(double severity, std::uint32_t element, double amount, double margin,
+                   double overshoot) {
+  const double minimum = amount + overshoot;
+  return amount + margin > 0
+             ? Excess{severity, element, minimum, minimum + margin}
+             : Excess{severity, element, std::min(0.0, minimum), std::min(0.0, minimum + margin)};
+}
+
 std::vector<Excess> select_worst(std::vector<Excess> excesses, std::size_t count) {
   std::ranges::stable_sort(excesses, std::greater{}, &Excess::severity);
   excesses.resize(std::min(excesses.size(), count));
@@ -32,8 +44,8 @@ std::vector<Excess> select_worst(std::vector<Excess> excesses, std::size_t count
 }
 
 /// A margin takes at most half of an element's intact room, so that distant outages need no shed.
-std::vector<Excess> list_overloads(const AcStudy& study, const AcSolution& solution,
-                                   double margin) {
+std::vector<Excess> list_overloads(const AcStudy& study, const AcSolution& solution, double margin,
+                                   double reach) {
   std::vector<Excess> excesses;
   for (std::uint32_t branch = 0; branch < solution.flows_mva.size(); ++branch) {
     const double rating_mva = study.get_model().branches[branch].emergency_rating_mw;
@@ -41,24 +53,26 @@ std::vector<Excess> list_overloads(const AcStudy& study, const AcSolution& solut
     const double margin_mva = std::min(
         margin * rating_mva, (limit_mva - study.get_intact()->get_apparent_mva(branch)) / 2);
     const double excess_mva = solution.get_apparent_mva(branch) - limit_mva;
-    if (excess_mva + margin_mva > 0) {
-      const double minimum_mva = excess_mva + loading_overshoot * rating_mva;
-      excesses.push_back({excess_mva / rating_mva, branch, minimum_mva, minimum_mva + margin_mva});
+    const bool has_risen =
+        solution.get_apparent_mva(branch) > study.get_intact()->get_apparent_mva(branch);
+    if (excess_mva + margin_mva > (has_risen ? -reach * rating_mva : 0)) {
+      excesses.push_back(make_excess(excess_mva / rating_mva, branch, excess_mva, margin_mva,
+                                     loading_overshoot * rating_mva));
     }
   }
   return select_worst(std::move(excesses), max_overload_count);
 }
 
-std::vector<Excess> list_low_voltages(const AcStudy& study, const AcSolution& solution) {
+std::vector<Excess> list_low_voltages(const AcStudy& study, const AcSolution& solution,
+                                      double reach_pu) {
   std::vector<Excess> excesses;
   for (BusIndex bus = 0; bus < solution.voltages_pu.size(); ++bus) {
     const double limit_pu = study.get_limit_pu(bus);
     const double margin_pu =
         std::min(voltage_margin_pu, (study.get_intact()->get_voltage_pu(bus) - limit_pu) / 2);
     const double excess_pu = limit_pu - solution.get_voltage_pu(bus);
-    if (excess_pu + margin_pu > 0 && solution.get_voltage_pu(bus) > 0) {
-      const double minimum_pu = excess_pu + voltage_overshoot_pu;
-      excesses.push_back({excess_pu, bus, minimum_pu, minimum_pu + margin_pu});
+    if (excess_pu + margin_pu > -reach_pu && solution.get_voltage_pu(bus) > 0) {
+      excesses.push_back(make_excess(excess_pu, bus, excess_pu, margin_pu, voltage_overshoot_pu));
     }
   }
   return select_worst(std::move(excesses), max_low_voltage_count);
@@ -152,7 +166,7 @@ AcViolation linearize_collapse(const AcStudy& study, const AcCase& ac_case) {
 }
 
 std::vector<AcViolation> linearize_violations(const AcStudy& study, const AcCase& ac_case,
-                                              double margin) {
+                                              double margin, bool includes_near_limits) {
   if (ac_case.result.verdict == AcVerdict::unchecked) {
     return {};
   }
@@ -162,12 +176,14 @@ std::vector<AcViolation> linearize_violations(const AcStudy& study, const AcCase
   const AcPowerFlow& power_flow = study.get_power_flow();
   const AcSolution& solution = *ac_case.solution;
   std::vector<AcViolation> violations;
-  for (const Excess& excess : list_overloads(study, solution, margin)) {
+  for (const Excess& excess :
+       list_overloads(study, solution, margin, includes_near_limits ? near_loading : 0)) {
     violations.push_back(
         make_violation(AcVerdict::overload, excess,
                        power_flow.compute_branch_relief(ac_case.inputs, solution, excess.element)));
   }
-  for (const Excess& excess : list_low_voltages(study, solution)) {
+  for (const Excess& excess :
+       list_low_voltages(study, solution, includes_near_limits ? near_voltage_pu : 0)) {
     const std::vector<double> relief =
         power_flow.compute_voltage_relief(ac_case.inputs, solution, excess.element);
     violations.push_back(make_violation(AcVerdict::low_voltage, excess, relief,
@@ -195,15 +211,16 @@ double compute_relief_mw(const AcStudy& study, std::span<const float> bus_relief
 }
 
 std::vector<AcViolation> list_violations(const AcStudy& study, const AcCase& ac_case,
-                                         const Settings& settings) {
+                                         const Settings& settings, bool includes_near_limits) {
   std::vector<AcViolation> curable;
-  for (AcViolation& violation :
-       linearize_violations(study, ac_case, settings.branch_margin_percent / 100)) {
+  for (AcViolation& violation : linearize_violations(
+           study, ac_case, settings.branch_margin_percent / 100, includes_near_limits)) {
     // The linear program counts no relief below the minimum.
     std::ranges::replace_if(
         violation.bus_relief,
         [&](float relief) { return relief > 0 && relief < settings.min_relief_percent / 100; },
         0.0F);
+    const bool is_met = violation.target_mw <= 0;
     violation.present_mw = compute_relief_mw(study, violation.bus_relief, ac_case.feeders);
     violation.minimum_mw += violation.present_mw;
     violation.target_mw += violation.present_mw;
@@ -211,7 +228,9 @@ std::vector<AcViolation> list_violations(const AcStudy& study, const AcCase& ac_
     if (max_relief_mw < violation.target_mw) {
       violation.target_mw = violation.minimum_mw;
     }
-    if (max_relief_mw >= violation.target_mw && violation.target_mw > violation.present_mw) {
+    // A bound that an empty entry meets too is of no use.
+    if (max_relief_mw >= violation.target_mw &&
+        violation.target_mw > (is_met ? 0 : violation.present_mw)) {
       curable.push_back(std::move(violation));
     }
   }

@@ -24,7 +24,10 @@ double compute_relief_mw(const AcStudy& study, std::span<const float> bus_relief
 
 /// The worst few of each kind, with those that are within a margin of their limit. It leaves out
 /// what no shed can cure, so that the others are cured all the same.
+/// includes_near_limits adds the elements that are a little inside their margins, with a target
+/// that the entry meets already. They bound how much of the entry a table may remove.
 std::vector<AcViolation> list_violations(const AcStudy& study, const AcCase& ac_case,
-                                         const Settings& settings);
+                                         const Settings& settings,
+                                         bool includes_near_limits = false);
 
 }  // namespace ras

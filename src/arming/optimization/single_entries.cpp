@@ -419,10 +419,8 @@ SingleEntry compute_single_entry(const OutageModel& outages, const ShedOrder& or
   std::optional<SingleEntry> kept =
       goal.kept ? update_kept_entry(outages, order, contingency, goal, entry) : std::nullopt;
   if (kept) {
-    // The AC check corrects an entry with other feeders than a repair takes.
-    if (!goal.requirements.empty()) {
-      prefer_checked_entry(outages, order, contingency, goal, *kept);
-    }
+    // The AC check starts from its own previous entries, so its results are of those.
+    prefer_checked_entry(outages, order, contingency, goal, *kept);
     finish_entry(*kept);
     if (kept->is_unreviewed) {
       return std::move(*kept);

@@ -157,6 +157,24 @@ TEST_F(AcCheckTest, OnlyTheDcModelVouchesIfTheIntactGridHasNoSolution) {
   EXPECT_THAT(computed.details.alarms, has_alarm(ArmingAlarmKind::ac_base_case));
 }
 
+TEST_F(AcCheckTest, InheritedCorrectionFollowsTheLoadUntilItIsNoLongerNeeded) {
+  set_grid(reactive_overload);
+  AcFindings findings = run_ac_check(model, snapshot, settings, {});
+  const auto check_again = [&](double load_scale) {
+    snapshot = make_nominal_snapshot(model, load_scale);
+    findings = run_ac_check(model, snapshot, settings, {.ac_corrections = &findings.corrections});
+    const ComputedTable computed = compute_corrected_table(model, snapshot, settings, {}, findings);
+    EXPECT_EQ(get_model_name(computed), "ac");
+    EXPECT_NEAR(get_shed_mw(computed), get_shed_mw(compute_checked()), 5.5) << load_scale;
+    return get_shed_mw(computed);
+  };
+  EXPECT_GT(check_again(1), 15);
+  EXPECT_GT(check_again(1.05), 25);
+  EXPECT_LT(check_again(0.95), 15);
+  EXPECT_EQ(check_again(0.8), 0);
+  EXPECT_FALSE(findings.singles[0].is_corrected);
+}
+
 TEST_F(AcCheckTest, LaterTablesKeepTheCorrectionButClaimOnlyTheCheckedEntryAndState) {
   set_grid(reactive_overload);
   const AcFindings findings = run_ac_check(model, snapshot, settings, {});

@@ -159,11 +159,10 @@ void reduce_allowances(const GridModel& model, const ContingencyDetails& single,
 /// A table takes the entries that a check has solved, but the next check can start before that
 /// table exists. From the older plan it would arrive at other entries, and the two would alternate.
 TablePlan adopt_checked_entries(TablePlan plan, const AcCorrections& previous) {
-  for (ContingencyId id = 0; id < plan.singles.size(); ++id) {
-    if (std::optional<UnitSet> units = previous.find_checked_units(id)) {
-      plan.singles[id].units = std::move(*units);
-      plan.singles[id].feeders = previous.checked_entries[id];
-    }
+  for (ContingencyId id = 0; id < std::min(plan.singles.size(), previous.checked_entries.size());
+       ++id) {
+    plan.singles[id].units = previous.checked_units[id];
+    plan.singles[id].feeders = previous.checked_entries[id];
   }
   return plan;
 }
@@ -248,9 +247,7 @@ AcFindings run_ac_check(const GridModel& model, const GridSnapshot& snapshot,
     if (checks[id].get_check().has_inherited_requirements()) {
       corrections.set_requirements(id, checks[id].get_units(), {});
     }
-    if (!checks[id].get_units().empty()) {
-      corrections.checked_units[id] = checks[id].get_units();
-    }
+    corrections.checked_units.push_back(checks[id].get_units());
     if (finding.result.verdict == AcVerdict::secure &&
         computed.details.contingencies[id].is_secure()) {
       secure_singles.push_back(id);

@@ -37,8 +37,9 @@ struct AcCorrections {
   /// By contingency, or empty: the entries that were checked. A table keeps one in place of its own
   /// plan if it is as secure and hardly larger, so that the result of the check still applies.
   std::vector<std::vector<FeederId>> checked_entries;
-  /// The units of those entries, where they have any.
-  std::map<ContingencyId, UnitSet> checked_units;
+  /// By contingency, or empty: the units that were checked. A table keeps them while they secure
+  /// the line, also if checked_entries is empty.
+  std::vector<UnitSet> checked_units;
   std::map<std::pair<ContingencyId, UnitSet>, UnitSetCorrection> unit_sets;
 
   std::span<const ShedRequirement> get_requirements(ContingencyId id, const UnitSet& units) const {
@@ -57,16 +58,12 @@ struct AcCorrections {
     const auto found = unit_sets.find({id, units});
     return found != unit_sets.end() && found->second.has_failed;
   }
-  /// The units of the contingency's entry in checked_entries, or nullopt if that has no entry.
   std::optional<UnitSet> find_checked_units(ContingencyId id) const {
-    if (id >= checked_entries.size()) {
-      return std::nullopt;
-    }
-    const auto found = checked_units.find(id);
-    return found == checked_units.end() ? UnitSet{} : found->second;
+    return id < checked_units.size() ? std::optional(checked_units[id]) : std::nullopt;
   }
+  /// Whether checked_entries has an entry of the contingency with these units.
   bool is_checked(ContingencyId id, const UnitSet& units) const {
-    return find_checked_units(id) == units;
+    return id < checked_entries.size() && id < checked_units.size() && checked_units[id] == units;
   }
 };
 

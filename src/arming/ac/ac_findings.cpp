@@ -134,6 +134,8 @@ AcFindings inherit_ac_findings(const GridModel& model, const ComputedTable& comp
                       .singles = details.ac.singles};
   findings.corrections.requirements.resize(findings.singles.size());
   for (ContingencyId id = 0; id < findings.singles.size(); ++id) {
+    const UnitSet& units =
+        findings.corrections.checked_units.emplace_back(get_test_units(computed.table.common, id));
     if (findings.singles[id].is_corrected) {
       const std::vector<FeederId> entry = get_test_entry(computed.table, id);
       ShedRequirement requirement{std::vector<float>(model.buses.size()),
@@ -141,7 +143,6 @@ AcFindings inherit_ac_findings(const GridModel& model, const ComputedTable& comp
       for (const FeederId feeder : entry) {
         requirement.bus_relief[model.feeders[feeder].bus] = 1;
       }
-      const UnitSet units = get_test_units(computed.table.common, id);
       findings.corrections.set_requirements(id, units, {std::move(requirement)});
     }
   }

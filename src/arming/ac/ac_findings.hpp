@@ -27,8 +27,8 @@ struct AcFindings {
   std::vector<ArmingAlarm> alarms;
 };
 
-/// What a controller with no check of its own can take from a table: its limits, its alarms, and
-/// for each corrected entry, the requirement to shed as much at the same buses.
+/// What a controller with no check of its own can take from a table: its limits, its alarms, its
+/// units, and for each corrected entry, the requirement to shed as much at the same buses.
 AcFindings inherit_ac_findings(const GridModel& model, const ComputedTable& computed);
 
 void alarm_failed_pairs(const GridModel& model, const std::map<ContingencySet, AcResult>& pairs,

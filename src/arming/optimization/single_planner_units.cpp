@@ -145,7 +145,7 @@ void SinglePlanner::compare_candidates(ContingencyId id) {
     return plan_with_units(id, indices).cost / (is_kept ? max_kept_unit_cost_ratio : 1);
   };
   // Other units may look cheaper only because the AC check has not corrected them. So only that
-  // check tries them, before it has any checked entry.
+  // check tries them: its own tables have no checked units.
   if (const auto checked =
           corrections_ != nullptr ? corrections_->find_checked_units(id) : std::nullopt) {
     const std::optional<UnitIndices> indices = unit_trips_->find_indices(*checked);

@@ -12,10 +12,11 @@ namespace {
 constexpr int inventory_format = 1;
 constexpr std::size_t min_secret_size = 16;
 
-/// The host of each ID that the hosts' arrays at the key list.
+constexpr std::uint32_t no_host = UINT32_MAX;
+
+/// The host of each ID that the hosts' arrays at the key list; no_host for the others.
 std::vector<std::uint32_t> read_owners(const TomlValue& root, std::string_view key,
                                        std::size_t id_count) {
-  constexpr std::uint32_t no_host = UINT32_MAX;
   std::vector<std::uint32_t> owners(id_count, no_host);
   std::uint32_t host = 0;
   for (const TomlValue& table : root.find_array("host")) {
@@ -26,10 +27,15 @@ std::vector<std::uint32_t> read_owners(const TomlValue& root, std::string_view k
     }
     ++host;
   }
-  if (const auto missing = std::ranges::find(owners, no_host); missing != owners.end()) {
-    root.throw_error(fmt::format("has no host with {} in its {}", missing - owners.begin(), key));
-  }
   return owners;
+}
+
+std::uint32_t get_owner(const TomlValue& root, std::string_view key,
+                        std::span<const std::uint32_t> owners, std::size_t id) {
+  if (owners[id] == no_host) {
+    root.throw_error(fmt::format("has no host with {} in its {}", id, key));
+  }
+  return owners[id];
 }
 
 SecretKey read_secret(const TomlValue& value) {
@@ -57,7 +63,7 @@ HostInventory load_host_inventory(const std::filesystem::path& path, const GridM
   root.check_keys({"format", "secret", "host"});
   HostInventory inventory{.master_secret = read_secret(root.get("secret"))};
   for (const TomlValue& host : root.find_array("host")) {
-    host.check_keys({"name", "address", "controllers", "zones"});
+    host.check_keys({"name", "address", "controllers", "zones", "substations"});
     if (inventory.find_host(host.get("name").as_string())) {
       host.get("name").throw_error("is the name of an earlier host");
     }
@@ -70,15 +76,20 @@ HostInventory load_host_inventory(const std::filesystem::path& path, const GridM
   }
   const auto controller_hosts = read_owners(root, "controllers", plan.controller_count);
   const auto zone_hosts = read_owners(root, "zones", grid.zones.size());
+  const auto substation_hosts = read_owners(root, "substations", grid.substations.size());
   for (std::uint32_t number = 0; number < plan.get_node_count(); ++number) {
     const NodeId node = plan.get_node(number);
     if (node.role == Role::controller) {
-      inventory.hosts.node_hosts.push_back(controller_hosts[node.index]);
+      inventory.hosts.node_hosts.push_back(
+          get_owner(root, "controllers", controller_hosts, node.index));
       continue;
     }
     const SubstationId substation =
         node.role == Role::detector ? grid.detector_sites[node.index / 2] : node.index;
-    inventory.hosts.node_hosts.push_back(zone_hosts[grid.substations[substation].zone]);
+    inventory.hosts.node_hosts.push_back(
+        substation_hosts[substation] != no_host
+            ? substation_hosts[substation]
+            : get_owner(root, "zones", zone_hosts, grid.substations[substation].zone));
   }
   return inventory;
 }

@@ -23,7 +23,7 @@ struct HostInventory {
   std::optional<std::uint32_t> find_host(std::string_view name) const;
 };
 
-/// Requires exactly one host for each controller and zone. Throws InputError.
+/// Requires exactly one host for each controller and substation. Throws InputError.
 HostInventory load_host_inventory(const std::filesystem::path& path, const GridModel& grid,
                                   const AddressPlan& plan);
 

@@ -171,6 +171,7 @@ json merge_descriptions(const Scenario& scenario, const std::vector<Part>& parts
     process_count += description.at("process_count").get<std::size_t>();
     std::ranges::copy(description.at("failures"), std::back_inserter(merged["failures"]));
     merged["emulator"][description.at("host").get<std::string>()] = description.at("emulator");
+    merged["link_use"].update(description.value("link_use", json::object()));
   }
   merged["process_count"] = process_count;
   return merged;

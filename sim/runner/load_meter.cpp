@@ -104,8 +104,7 @@ std::vector<std::string> LoadMeter::find_shortfalls(const ClassStatistics& telem
 LinkUse LoadMeter::compute_link_use(Role role, const EmulatorStatistics& statistics) const {
   const auto link_count =
       static_cast<double>(plane_count * cluster_.get_deployment().count_local_nodes(role));
-  const double kbit_s_per_byte =
-      8e-3 / std::max(link_count, 1.0) / to_seconds(rate_changed_at_ - start_time_);
+  const double kbit_s_per_byte = 8e-3 / link_count / to_seconds(rate_changed_at_ - start_time_);
   const auto index = static_cast<std::size_t>(role);
   LinkUse use;
   for (std::size_t class_index = 0; class_index < traffic_class_count; ++class_index) {
@@ -126,7 +125,9 @@ LoadReport LoadMeter::make_report() {
   LoadReport report{.emulator = cluster_.get_emulator().get_statistics()};
   report.shortfalls = find_shortfalls(get_class(report.emulator, TrafficClass::telemetry));
   for (const Role role : {Role::controller, Role::detector, Role::substation}) {
-    report.link_use[role] = compute_link_use(role, report.emulator);
+    if (cluster_.get_deployment().count_local_nodes(role) > 0) {
+      report.link_use[role] = compute_link_use(role, report.emulator);
+    }
   }
 
   std::vector<double> means;

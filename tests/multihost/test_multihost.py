@@ -21,7 +21,7 @@ PREPARATION_S = 25
 HOSTS = {
     "north": {"controllers": [0, 1], "zones": [0, 3]},
     "south": {"controllers": [2, 3, 4], "zones": [1, 4]},
-    "east": {"controllers": [], "zones": [2, 5]},
+    "east": {"controllers": [], "zones": [2, 5], "substations": [19]},
 }
 STEPS = [
     {"at_s": 1, "action": "trip", "contingencies": [0, 1], "offsets_ms": [0, 50]},

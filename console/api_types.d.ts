@@ -25,6 +25,7 @@ type Status = {
   critical_alarm_count: number;
   unacknowledged_alarm_count: number;
   shed_feeder_count: number;
+  tripped_unit_count: number;
   telemetry_received_per_s: number;
   table_computation_ms: number;
 };
@@ -40,6 +41,7 @@ type Grid = {
     is_retired: boolean;
   }[];
   contingencies: { name: string; kind: string; is_retired: boolean }[];
+  generators: { name: string }[];
   detector_sites: number[];
 };
 
@@ -77,7 +79,19 @@ type Upgrade = {
   finishes_at_us: number | null;
 };
 
-type BreakerFailure = { feeder: number; name: string; failed_at_us: number };
+type BreakerFailure = { feeder?: number; unit?: number; name: string; failed_at_us: number };
+
+type UnitTrip = { event_id: string; cause: string; commanded_at_us: number; output_mw: number };
+type Unit = {
+  unit: number;
+  name: string;
+  cost: number;
+  state: string;
+  is_inhibited: boolean;
+  output_mw: number | null;
+  contingencies: number[];
+  trip: UnitTrip | null;
+};
 
 type Alarm = {
   key: string;
@@ -124,6 +138,8 @@ type SingleEntry = {
   shortfall_mw: number;
   blocked_relief_mw: number;
   insecurity: string;
+  unit_mw: number;
+  units: number[];
   feeder_count: number;
 };
 type AcResult = { verdict: string; loading_percent?: number; voltage_pu?: number };
@@ -151,6 +167,10 @@ type Entry = Verification & {
   undetectable_contingencies: number[];
   out_of_service_contingencies: number[];
   unreachable_feeders: number[];
+  units: { unit: number; name: string; output_mw: number }[];
+  unit_mw: number;
+  unreachable_units: number[];
+  has_withheld_units: boolean;
   assurance: "verified" | "alarmed" | "unverified";
   is_secure: boolean;
   advice: string;
@@ -202,6 +222,9 @@ type Command = {
   unconfirmed_feeders: number[];
   unproven_feeders: number[];
   oversized_feeders: number[];
+  operated_units: number[];
+  failed_units: number[];
+  unconfirmed_units: number[];
 };
 type Action = Attribution & { description: string; command: Command | null };
 
@@ -222,6 +245,8 @@ type EventTotals = {
   entry_mw: number | null;
   tripped_mw: number;
   added_entry_mw: number | null;
+  tripped_unit_mw: number;
+  commanded_by: string | null;
   target_count: number;
   status_counts: Record<string, number>;
   latency_ms: number | null;
@@ -248,6 +273,8 @@ type LoopAction = {
   planned_mw: number;
   tripped_mw: number;
   targets: { feeder: number; status: string }[];
+  failed_units: number[];
+  unit_targets: { unit_name: string; planned_mw: number; status: string }[];
 };
 type Target = {
   feeder: number;
@@ -260,7 +287,14 @@ type Target = {
   trip: { cause: string; load_mw: number } | null;
 };
 type EventReport = EventTotals & {
-  episode: { event_ids: string[]; entry_mw: number; tripped_mw: number } | null;
+  episode: {
+    event_ids: string[];
+    entry_mw: number;
+    tripped_mw: number;
+    entry_unit_mw: number;
+    tripped_unit_mw: number;
+  } | null;
+  unit_targets: (Omit<Target, "trip"> & { unit_name: string; trip: UnitTrip | null })[];
   openings: { cause: string; feeders: number[]; load_mw: number }[];
   targets: Target[];
 };

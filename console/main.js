@@ -14,6 +14,7 @@ import { createOperationsPage } from "./pages/operations.js";
 import { createOverviewPage } from "./pages/overview.js";
 import { createLoopActionsPage } from "./pages/relief.js";
 import { createSettingsPage } from "./pages/settings.js";
+import { createUnitsPage } from "./pages/units.js";
 import { createWhatIfPage } from "./pages/what_if.js";
 import { renderStatusBar } from "./status_bar.js";
 import { confirmAction, createButton, createParagraph, hasPendingCommand } from "./widgets.js";
@@ -23,6 +24,7 @@ const routes = [
   { name: "overview", label: "Overview", create: createOverviewPage },
   { name: "matrix", label: "Arming matrix", create: createMatrixPage },
   { name: "what-if", label: "What if", create: createWhatIfPage },
+  { name: "units", label: "Units", create: createUnitsPage },
   { name: "health", label: "Health", create: createHealthPage },
   { name: "alarms", label: "Alarms", create: createAlarmsPage },
   { name: "events", label: "Events", create: createEventsPage },

@@ -54,6 +54,8 @@ export function renderStatusBar(status, protection) {
     status.is_episode_open && createItem("events", "Episode open", "critical"),
     status.shed_feeder_count > 0 &&
       createItem("operations", `${status.shed_feeder_count} feeders shed`, "critical"),
+    status.tripped_unit_count > 0 &&
+      createItem("units", `${status.tripped_unit_count} units tripped`, "critical"),
     createElement("span", { class: "muted" }, formatTime(status.time_us).replace(/\.\d+/, "")),
   ];
 }

@@ -79,7 +79,7 @@ paths:
         | --- | --- |
         | `status` | Status; at once, then each second. Three seconds without one mean that the data is stale. |
         | `event` | EventRecord, when this controller first hears of an event |
-        | `report` | an array of `{event_id, feeder, status}`; a later report replaces an earlier one |
+        | `report` | an array of `{event_id, feeder, status}`; a later report replaces an earlier one. A functional test has `confirmed` for `tripped`. |
         | `acknowledgement` | an array of `{event_id, feeder}` that a majority has committed; `feeder` is null for the event itself |
         | `alarm` | an array of Alarm that were raised, cleared or acknowledged |
         | `version` | Version, when it is committed |
@@ -88,6 +88,7 @@ paths:
         A client that resumes gets every event after its ID, or a `reset`. The reason is `gap` if
         this controller no longer holds them, has caught up without them or has replaced an announced event's ID, and `other_stream` if the ID is from another
         controller or from before a restart. Functional tests appear too; their IDs contain `test`.
+        For a unit, `feeder` is null, and the item has `unit` too.
       parameters:
         - {name: Last-Event-ID, in: header, schema: {type: string}}
         - {name: last_event_id, in: query, schema: {type: string}, description: Used if the header is absent.}
@@ -587,8 +588,12 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [items]
+                required: [items, unit_items]
                 properties:
+                  unit_items:
+                    type: array
+                    description: No table arms these units.
+                    items: {type: object, properties: {unit: {type: integer}, name: {type: string}, failed_at_us: {type: integer}}}
                   items:
                     type: array
                     items:
@@ -603,7 +608,7 @@ paths:
   /breaker-clearances:
     post:
       summary: Return repaired breakers to ordinary use
-      description: The answer is 409, and nothing is cleared, if one of the feeders has no breaker failure.
+      description: The answer is 409, and nothing is cleared, if one of the feeders or units has no breaker failure. At least one is required.
       x-role: operator
       parameters: *write
       requestBody:
@@ -612,14 +617,14 @@ paths:
           application/json:
             schema:
               type: object
-              required: [feeders]
               properties:
-                feeders: {type: array, minItems: 1, items: {type: integer}}
+                feeders: {type: array, items: {type: integer}}
+                units: {type: array, items: {type: integer}}
                 comment: *comment
       responses:
         "200":
           description: OK
-          content: {application/json: {schema: {type: object, properties: {feeders: {type: array, items: {type: integer}}}}}}
+          content: {application/json: {schema: {type: object, properties: {feeders: {type: array, items: {type: integer}}, units: {type: array, items: {type: integer}}}}}}
         default: *error
 
   /recovery-overrides:
@@ -733,6 +738,7 @@ paths:
   /events/{event_id}/sequence.csv:
     get:
       summary: The sequence of events of the event's whole episode
+      description: An episode with a unit among its targets has two more columns, unit and output_mw.
       x-role: viewer
       parameters: *event_id
       responses:
@@ -785,7 +791,7 @@ paths:
   /loop-actions:
     get:
       summary: The controllers' replacements of failed targets, and their relief of overloads
-      description: Their trips name no event. Until an upgrade from release 0.2 has finished, they are stored as an event's make-up instead.
+      description: Their feeders' trips name no event. Until an upgrade from release 0.2 has finished, they are stored as an event's make-up instead.
       x-role: viewer
       parameters:
         - $ref: "#/components/parameters/limit"
@@ -809,6 +815,10 @@ paths:
                         version: {type: integer, description: The version whose entry bounds it.}
                         replaced_event_id: {type: [string, "null"], description: The latest event of the episode whose shed it completes. Null for relief.}
                         failed_feeders: {type: array, items: {type: integer}, description: Empty if the entry's load had fallen.}
+                        failed_units: {type: array, items: {type: integer}}
+                        unit_targets:
+                          type: array
+                          items: {type: object, properties: {unit: {type: integer}, unit_name: {type: string}, planned_mw: {type: number}, status: {enum: [tripped, breaker_failed, unconfirmed]}}}
                         overloads: &overloads
                           type: array
                           items: {type: object, properties: {branch: {type: integer}, name: {type: string}, loading_percent: {type: number}}}
@@ -843,7 +853,7 @@ paths:
 
   /trips:
     get:
-      summary: The stored trips of every cause, without those of functional tests
+      summary: The feeders' stored trips of every cause, without those of functional tests
       x-role: viewer
       parameters:
         - $ref: "#/components/parameters/limit"
@@ -859,6 +869,42 @@ paths:
                 properties:
                   items: {type: array, items: {$ref: "#/components/schemas/NamedTrip"}}
                   next_cursor: *cursor
+        default: *error
+
+  /unit-trips:
+    get:
+      summary: The units' stored trips, without those of functional tests
+      x-role: viewer
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+        - {name: unit, in: query, schema: {type: integer}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/NamedUnitTrip"}}
+                  next_cursor: *cursor
+        default: *error
+
+  /units:
+    get:
+      summary: The units that are registered for trips, and their states
+      x-role: viewer
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  max_generation_trip_mw: {type: [number, "null"]}
+                  items: {type: array, items: {$ref: "#/components/schemas/Unit"}}
         default: *error
 
 components:
@@ -952,6 +998,7 @@ components:
         critical_alarm_count: {type: integer}
         unacknowledged_alarm_count: {type: integer, description: Without the notices.}
         shed_feeder_count: {type: integer}
+        tripped_unit_count: {type: integer, description: Tripped by the scheme and still open.}
         telemetry_received_per_s: {type: number}
         table_computation_ms: {type: number}
         key_epochs: &key_epochs {type: array, items: {type: integer}, description: "The accepted epochs, starting with the sending one."}
@@ -961,6 +1008,7 @@ components:
       type: object
       properties:
         zones: {type: array, items: {type: object, properties: {name: {type: string}}}}
+        generators: {type: array, items: {type: object, properties: {name: {type: string}}}, description: A unit's ID is its index here.}
         substations:
           type: array
           items: {type: object, properties: {name: {type: string}, zone: {type: integer}, is_retired: {type: boolean}, is_ems_only: {type: boolean}}}
@@ -1141,7 +1189,7 @@ components:
 
     SingleEntry:
       type: object
-      description: "The entry of one contingency. In the matrix and in previews, armed_mw and feeder_count are 0 if the loss would shed nothing. A past version counts an open element as in service."
+      description: "The entry of one contingency. In the matrix and in previews, armed_mw, unit_mw and feeder_count are 0 if the loss would shed nothing. A past version counts an open element as in service."
       properties: &single_entry
         state: {enum: [armed, disarmed, test, out_of_service, unprotected], description: "In the matrix, unprotected replaces armed if the loss would not be detected."}
         required_mw: {type: number}
@@ -1149,6 +1197,8 @@ components:
         shortfall_mw: {type: number, description: The deficit plus the largest overload that remain.}
         blocked_relief_mw: {type: number, description: The relief that allows_large_relief would arm for an insecure entry; otherwise 0.}
         insecurity: &insecurity {enum: [none, shortfall, margin, split, frequency, voltage, subset], description: Why the entry is not secure; see the shortfall alarm.}
+        unit_mw: {type: number, description: The output of its units. armed_mw is customer load only.}
+        units: *ids
         feeder_count: {type: integer}
 
     VerifiedBy:
@@ -1220,6 +1270,8 @@ components:
               shortfall_mw: {type: number}
               blocked_relief_mw: {type: number}
               insecurity: *insecurity
+              unit_mw: {type: number}
+              units: *ids
               feeder_count: {type: integer}
               zone_mw: {type: array, items: {type: number}}
         max_verified_size: {type: integer, description: Every set of up to this many contingencies is secure or alarmed.}
@@ -1249,6 +1301,10 @@ components:
         min_frequency_hz: {type: number}
         max_frequency_hz: {type: number}
         withheld_mw: {type: number, description: The branch relief that the storm budget keeps out of the entry.}
+        units: {type: array, items: {type: object, properties: {unit: {type: integer}, name: {type: string}, output_mw: {type: number}}}}
+        unit_mw: {type: number}
+        unreachable_units: {<<: *ids, description: "As unreachable_feeders, and those at a degraded substation."}
+        has_withheld_units: {type: boolean, description: The storm budget or max_generation_trip_mw keeps a unit out of the entry.}
         zones:
           type: array
           items:
@@ -1276,6 +1332,7 @@ components:
         protected_feeders: *ids
         inhibited_feeders: *ids
         unclassified_feeders: {<<: *ids, description: The protected_feeders that no operator has classified yet. Absent while it is empty.}
+        inhibited_units: {<<: *ids, description: Absent while it is empty. A change can add only a registered unit.}
         branch_margin_percent: {type: number}
         balance_margin_percent: {type: number}
         priority_weight_percent: {type: number}
@@ -1300,8 +1357,8 @@ components:
       type: object
       properties:
         field: {type: string}
-        index: {type: [integer, "null"], description: "The zone, contingency or feeder; null for a scalar."}
-        before: {description: "For a list of feeders, whether the feeder is in it."}
+        index: {type: [integer, "null"], description: "The zone, contingency, feeder or unit; null for a scalar."}
+        before: {description: "For a list of feeders or units, whether the element is in it."}
         after: {}
 
     Revision:
@@ -1339,7 +1396,7 @@ components:
           items: {type: object, properties: {zone: {type: integer}, armed_mw: *before_after}}
         contingencies:
           type: array
-          description: Those whose feeders, state or shortfall would change.
+          description: Those whose feeders, units, state or shortfall would change.
           items:
             type: object
             properties:
@@ -1441,12 +1498,15 @@ components:
         message: {type: string, description: "Why it has not completed, or what it leaves out."}
         event_id: {type: [string, "null"], description: Of a functional test.}
         requested_mw: {type: [number, "null"], description: Of a manual shed.}
-        actual_mw: {type: number, description: The measured load of `operated_feeders`.}
+        actual_mw: {type: number, description: The measured load of `operated_feeders`; 0 for a functional test.}
         operated_feeders: {<<: *ids, description: "Opened, closed or, in a test, commanded within the deadline."}
         failed_feeders: {<<: *ids, description: Known not to have operated.}
         unconfirmed_feeders: {<<: *ids, description: "Ordered, with no result yet."}
         unproven_feeders: {<<: *ids, description: Those of `failed_feeders` that need a confirmation.}
         oversized_feeders: {<<: *ids, description: Those of `failed_feeders` that close only if they are forced.}
+        operated_units: {<<: *ids, description: "These three are as the lists of feeders, for a functional test."}
+        failed_units: *ids
+        unconfirmed_units: *ids
 
     EventRecord:
       type: object
@@ -1460,10 +1520,11 @@ components:
         detected_at_us: {type: integer}
         pinned_version: {type: integer}
         hold_ms: {type: number}
+        commanded_by: {type: [string, "null"], description: "The event for which the scheme has tripped this element. Nothing is shed for it again."}
 
     EventTotals:
       type: object
-      description: An event's targets are the feeders that it adds to its episode.
+      description: An event's targets are the feeders and units that it adds to its episode. Every MW without unit in its name is customer load.
       properties: &event_totals
         <<: *event_record
         contingency_name: &past_name {type: string, description: The name at the time.}
@@ -1476,6 +1537,8 @@ components:
         withheld_mw: {type: number, description: "Branch relief that the episode did not shed at once, because of the frequency."}
         deferred_mw: {type: number, description: What the episode still needs to shed when the frequency allows.}
         added_entry_mw: {type: [number, "null"], description: What this event adds to the entry.}
+        entry_unit_mw: {type: [number, "null"], description: "As entry_mw, for the output of units."}
+        tripped_unit_mw: {type: number, description: "As tripped_mw, with the replacements."}
         target_count: {type: integer}
         status_counts: {type: object, additionalProperties: {type: integer}, description: By target status.}
         latency_ms: {type: [number, "null"], description: From detection to the last confirmed command of the entry.}
@@ -1505,6 +1568,7 @@ components:
               report: {type: object, properties: {<<: *event_record, power_kw: {type: [integer, "null"]}}}
               substations: *ids
               feeders: {type: array, items: {type: object, properties: {feeder: {type: integer}, earlier_position: &position {enum: [closed, open, unknown]}}}}
+              units: {type: array, items: {type: object, properties: {unit: {type: integer}, earlier_position: *position}}}
         openings:
           type: array
           description: Everything that opened in the episode, by cause. Trips that name no event count until 30 s after its last event, or until the next episode.
@@ -1515,7 +1579,7 @@ components:
             type: object
             properties:
               feeder: {type: integer}
-              status: {enum: [tripped, confirmed, unconfirmed, unreachable, breaker_failed], description: "A functional test has confirmed instead of tripped, and its trip is null."}
+              status: &target_status {enum: [tripped, confirmed, unconfirmed, unreachable, breaker_failed], description: "A functional test has confirmed instead of tripped, and its trip is null."}
               feeder_name: *past_name
               substation_name: *past_name
               zone_name: *past_name
@@ -1523,6 +1587,20 @@ components:
               command_delay_ms: {type: [number, "null"], description: From detection.}
               report_delay_ms: {type: [number, "null"], description: To this controller's first report; null for an old event.}
               trip: {oneOf: [$ref: "#/components/schemas/Trip", type: "null"]}
+        unit_targets:
+          type: array
+          items:
+            type: object
+            properties:
+              unit: {type: integer}
+              status: *target_status
+              unit_name: *past_name
+              substation_name: *past_name
+              zone_name: *past_name
+              is_in_entry: {type: boolean, description: False for a replacement.}
+              command_delay_ms: {type: [number, "null"]}
+              report_delay_ms: {type: [number, "null"]}
+              trip: {oneOf: [$ref: "#/components/schemas/UnitTrip", type: "null"]}
 
     Episode:
       type: object
@@ -1538,6 +1616,7 @@ components:
         event_remaining_kw: {type: array, items: {type: [integer, "null"]}, description: "A supply's power after each step of a run-down, or after its return. Null if the element opened."}
         event_witness_kw: {type: array, items: {type: [integer, "null"]}, description: "The power before each event by a second source, or null."}
         event_manual_shed_kw: {type: array, items: {type: integer}, description: "For each event, the manual shed since its table's snapshot."}
+        event_commanded_by: {type: array, items: {type: [string, "null"]}, description: "Each event's commanded_by."}
         standing_contingencies: {type: array, items: *ids, description: "For each event of release 0.1: the earlier contingencies that counted with it in the local default's entry. Empty for later events."}
         carried_event_count: {type: integer, description: "So many events at the start of event_ids were shed for in an earlier episode, and are still open against this version."}
         own_event_times_us: {type: array, items: {type: integer}, description: "The detection time of each event after the carried ones."}
@@ -1546,6 +1625,12 @@ components:
         tripped_mw: {type: number}
         excluded_feeders: {<<: *ids, description: Targets shown not to have opened.}
         makeup_feeders: {type: array, items: {type: integer}, description: Of the replacements for this episode. tripped_feeders and tripped_mw include those that opened.}
+        entry_units: {<<: *ids, description: "Without those of the carried events."}
+        entry_unit_mw: {type: number}
+        tripped_units: *ids
+        tripped_unit_mw: {type: number}
+        excluded_units: *ids
+        makeup_units: *ids
 
     Trip:
       type: object
@@ -1579,3 +1664,39 @@ components:
       properties:
         <<: *trip
         feeder_name: *past_name
+
+    UnitTrip:
+      type: object
+      properties: &unit_trip
+        unit: {type: integer}
+        event_id: {type: string, description: A replacement names the event whose unit it replaces.}
+        version: {type: integer}
+        cause: {enum: [table, makeup]}
+        outcome: {enum: [tripped, breaker_failed]}
+        commanded_at_us: {type: integer}
+        output_mw: {type: number}
+        earlier_position: *position
+        evidence: {enum: [command]}
+        is_inferred: {type: boolean}
+
+    NamedUnitTrip:
+      type: object
+      properties:
+        <<: *unit_trip
+        unit_name: *past_name
+
+    Unit:
+      type: object
+      properties:
+        unit: {type: integer, description: The index of its generator.}
+        name: {type: string}
+        substation: {type: integer}
+        cost: {type: number}
+        response_ms: {type: number}
+        state:
+          enum: [available, tripped, breaker_failed, inhibited, unreachable, unmeasured, not_generating]
+          description: The first that applies after available, which alone lets the next table arm it.
+        is_inhibited: {type: boolean}
+        output_mw: {type: [number, "null"], description: At the latest table's snapshot. Null if it is not measured.}
+        contingencies: {<<: *ids, description: Those whose entries in the active table would trip it.}
+        trip: {oneOf: [$ref: "#/components/schemas/UnitTrip", type: "null"], description: While its state is tripped.}

@@ -37,10 +37,11 @@ function showRunbook(alarm) {
  */
 function createFailureSection(context, failures) {
   /** @param {BreakerFailure} failure */
-  function clearFailure({ feeder, name }) {
+  function clearFailure({ feeder, unit, name }) {
+    const ids = unit === undefined ? { feeders: [feeder] } : { units: [unit] };
     const text = `The scheme will rely on the breaker of ${name} again. Clear it only after its repair.`;
     confirmAction("Clear breaker failure", [createParagraph(text)], (comment, key) =>
-      callApi("POST", "/breaker-clearances", { feeders: [feeder], comment }, key),
+      callApi("POST", "/breaker-clearances", { ...ids, comment }, key),
     );
   }
   const rows = failures.map((failure) => [
@@ -48,7 +49,7 @@ function createFailureSection(context, failures) {
     formatTime(failure.failed_at_us),
     createButton("Clear", () => clearFailure(failure), context.hasRole("operator")),
   ]);
-  return createSection("Failed breakers", createTable(["Feeder", "Failed", ""], rows));
+  return createSection("Failed breakers", createTable(["Breaker", "Failed", ""], rows));
 }
 
 /** @param {Context} context */
@@ -76,10 +77,11 @@ export function createAlarmsPage(context) {
   return createLivePage("Alarms", async () => {
     /** @type {List<Alarm>} */
     const { items } = await readApi("/alarms");
-    /** @type {List<BreakerFailure>} */
+    /** @type {List<BreakerFailure> & {unit_items: BreakerFailure[]}} */
     const failures = items.some((alarm) => alarm.name === "breaker_defective")
       ? await readApi("/breaker-failures")
-      : { items: [] };
+      : { items: [], unit_items: [] };
+    failures.items.push(...failures.unit_items);
     /** @type {ReliefProposal | null} */
     const proposal = items.some((alarm) => alarm.name === "overload_unrelieved")
       ? await readApi("/relief-proposal")

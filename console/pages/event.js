@@ -25,10 +25,10 @@ function describeChange(event) {
     const name = event.kind === "recovery" ? "Recovery" : "Partial loss";
     return `${name}, from ${formatMw(event.power_mw ?? 0)} to ${formatMw(event.remaining_mw ?? 0)}, of`;
   }
-  return "Loss of";
+  return event.commanded_by ? `The scheme's own trip, for event ${event.commanded_by}, of` : "Loss of";
 }
 
-/** @param {Target} target */
+/** @param {{status: string}} target */
 const hasSucceeded = (target) => target.status === "tripped" || target.status === "confirmed";
 
 /** @param {Target[]} targets */
@@ -48,6 +48,28 @@ function createTargetTable(targets) {
   return createTable(
     ["Feeder", "Substation", "Zone", "Status", "Cause", "Load", "Commanded after"],
     rows,
+  );
+}
+
+/** @param {EventReport} event */
+function renderUnits({ unit_targets: targets, episode }) {
+  const rows = targets.map((target) => [
+    target.unit_name,
+    createCell(formatIdentifier(target.status), !hasSucceeded(target) && "critical"),
+    target.trip?.cause,
+    target.trip && formatMw(target.trip.output_mw),
+    createCell(
+      formatMs(target.command_delay_ms),
+      target.is_in_entry && (target.command_delay_ms ?? 0) > deadlineMs && "critical",
+    ),
+  ]);
+  return (
+    rows.length > 0 &&
+    createSection(
+      "Units",
+      episode && createFigures(...createLoadFigures(episode.entry_unit_mw, episode.tripped_unit_mw)),
+      createTable(["Unit", "Status", "Cause", "Output", "Commanded after"], rows),
+    )
   );
 }
 
@@ -128,15 +150,16 @@ function renderReport(grid, event) {
         createFigure("Waiting for the frequency", formatMw(event.deferred_mw), "critical"),
       createFigure("Version", formatVersion(event), event.version === 0 && "warning"),
     ),
+    renderUnits(event),
     !event.is_test && renderOpenings(grid, event),
     renderEpisode(event),
     createSection(`Feeders ${event.is_test ? "confirmed" : "commanded"}, by time since detection`, createTimeline(event)),
     createSection(
-      missingLabel,
+      event.unit_targets.length > 0 ? `${missingLabel}: feeders` : missingLabel,
       createTargetTable(event.targets.filter((target) => !hasSucceeded(target))),
     ),
     createSection(
-      event.is_test ? "Confirmed" : "Tripped",
+      `${event.is_test ? "Confirmed" : "Tripped"}${event.unit_targets.length > 0 ? ": feeders" : ""}`,
       createTargetTable(event.targets.filter(hasSucceeded)),
     ),
   ];

@@ -18,15 +18,21 @@ export function formatVersion(event) {
   return event.version === 0 ? "local default" : (event.version ?? "pending");
 }
 
+/** @param {EventTotals} event */
+function describeKind(event) {
+  return event.commanded_by ? `tripped for ${event.commanded_by}` : (stepNames[event.kind] ?? "real");
+}
+
 /** @param {EventTotals[]} events */
 export function createEventTable(events) {
   const rows = events.map((event) => [
     createElement("a", { href: `#/event/${event.event_id}` }, event.event_id),
     formatTime(event.detected_at_us),
     `${event.contingency_name} (${event.contingency})`,
-    event.is_test ? "test" : (stepNames[event.kind] ?? "real"),
+    event.is_test ? "test" : describeKind(event),
     createCell(formatVersion(event), event.version === 0 && "warning"),
     event.is_test ? "none" : formatMw(event.tripped_mw),
+    event.tripped_unit_mw > 0 && formatMw(event.tripped_unit_mw),
     event.target_count,
     createCell(countUntripped(event), countUntripped(event) > 0 && "critical"),
     createCell(formatMs(event.latency_ms), (event.latency_ms ?? 0) > deadlineMs && "critical"),
@@ -39,6 +45,7 @@ export function createEventTable(events) {
       "Kind",
       "Version",
       "Load",
+      "Units",
       "Targets",
       "Missing",
       "Last command",

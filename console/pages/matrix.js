@@ -19,6 +19,7 @@ const headings = [
   "Armed",
   "Shortfall",
   "Feeders",
+  "Units",
   "Verified by",
 ];
 
@@ -70,6 +71,7 @@ function createMatrixRow(row) {
       row.insecurity !== "none" && "number critical",
     ),
     createCell(row.feeder_count, "number"),
+    createCell(row.units.length > 0 && formatInteger(Math.ceil(row.unit_mw)), "number"),
     createCell(formatVerification(row), row.verified_by === "none" && "warning"),
     row.zone_mw.map((loadMw) =>
       loadMw > 0

@@ -111,7 +111,11 @@ function createResultCell(context, command) {
     return "";
   }
   const { state, event_id: eventId, operated_feeders: operated } = command;
-  const hasReport = state === "completed" || operated.length + command.failed_feeders.length > 0;
+  const hasReport = state === "completed" || operated.length + command.failed_feeders.length + command.operated_units.length + command.failed_units.length > 0;
+  const unitCount = command.operated_units.length;
+  /** @param {string} label @param {number[]} units */
+  const createUnitLines = (label, units) =>
+    units.map((unit) => createElement("div", {}, `${label}: ${context.grid.generators[unit].name}`));
   const isStanding = state === "in_progress" || state === "waiting";
   const canCancel =
     isStanding && command.kind !== "functional_test" && command.cancelled_at_us === null;
@@ -121,11 +125,13 @@ function createResultCell(context, command) {
       {},
       createElement("strong", {}, formatIdentifier(state)),
       state === "waiting" && ` until ${formatTime(command.expires_at_us ?? 0)}`,
-      `: ${operated.length} feeders ${eventId ? "on time" : `operated, ${formatMw(command.actual_mw)}`} `,
+      `: ${operated.length} feeders ${unitCount > 0 ? `and ${unitCount} units ` : ""}${eventId ? "on time" : `operated, ${formatMw(command.actual_mw)}`} `,
       eventId && hasReport && createElement("a", { href: `#/event/${eventId}` }, "Test report"),
       command.message && createElement("div", {}, command.message),
       createFeederList(context, "failed", command.failed_feeders),
       createFeederList(context, isStanding ? "pending" : "unconfirmed", command.unconfirmed_feeders),
+      createUnitLines("failed", command.failed_units),
+      createUnitLines("unconfirmed", command.unconfirmed_units),
       canCancel && createCancelButton(context, command),
     ),
     state !== "completed" && (isStanding || state === "cancelled" ? "warning" : "critical"),

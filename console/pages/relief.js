@@ -49,7 +49,7 @@ export function createLoopActionsPage({ grid }, cursor) {
         : createElement(
             "a",
             { href: `#/event/${action.replaced_event_id}` },
-            `Make-up for ${action.replaced_event_id}, with ${action.failed_feeders.length} failed targets`,
+            `Make-up for ${action.replaced_event_id}, with ${action.failed_feeders.length + action.failed_units.length} failed targets`,
           ),
       formatMw(action.planned_mw),
       formatMw(action.tripped_mw),
@@ -58,8 +58,15 @@ export function createLoopActionsPage({ grid }, cursor) {
         { class: "lines" },
         action.targets.map((item) => `${formatFeeder(grid, item.feeder)}: ${item.status}`).join("\n"),
       ),
+      createElement(
+        "div",
+        { class: "lines" },
+        action.unit_targets
+          .map((item) => `${item.unit_name}, ${formatMw(item.planned_mw)}: ${item.status}`)
+          .join("\n"),
+      ),
     ]);
-    const headings = ["ID", "Issued", "Cause", "Planned", "Tripped", "Feeders"];
+    const headings = ["ID", "Issued", "Cause", "Planned", "Tripped", "Feeders", "Units"];
     return [
       createTable(headings, rows, "None is recorded."),
       createPageLinks("loop-actions", cursor, actions),

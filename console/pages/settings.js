@@ -1,8 +1,7 @@
-import { callApi, describeError, readApi, readPage } from "../api.js";
+import { readApi, readPage } from "../api.js";
 import { createElement } from "../dom.js";
 import { formatTime } from "../format.js";
 import {
-  confirmAction,
   createButton,
   createLivePage,
   createPageLinks,
@@ -12,7 +11,7 @@ import {
   createTable,
 } from "../widgets.js";
 import { createSettingsForm } from "./settings_form.js";
-import { formatChange, renderPreview } from "./settings_preview.js";
+import { formatChange, previewSettingsChange } from "./settings_preview.js";
 
 /** @param {Revision} revision */
 function describeRollout(revision) {
@@ -46,23 +45,9 @@ export function createSettingsPage(context, cursor) {
    * @param {string} method
    * @param {string} path
    */
-  async function previewChange(title, request, method, path) {
-    const expectedRevision = form?.revision;
-    /** @param {string} comment @param {string} key */
-    const commit = (comment, key) =>
-      callApi(method, path, { ...request, comment, expected_revision: expectedRevision }, key).then(
-        discardEdits,
-      );
-    try {
-      const preview = await callApi("POST", "/settings/preview", request);
-      confirmAction(
-        title,
-        renderPreview(context.grid, preview),
-        context.hasRole("engineer") ? commit : null,
-      );
-    } catch (error) {
-      confirmAction(title, [createParagraph(describeError(error), "critical")], null);
-    }
+  function previewChange(title, request, method, path) {
+    const change = { title, request, method, path, onCommit: discardEdits };
+    return previewSettingsChange(context, { ...change, expectedRevision: form?.revision });
   }
 
   async function renderHistory() {

@@ -1,9 +1,13 @@
+import { callApi, describeError } from "../api.js";
 import { createElement } from "../dom.js";
 import { formatFeeder, formatIdentifier, formatMw, formatName } from "../format.js";
-import { createCell, createParagraph, createSection, createTable } from "../widgets.js";
+import { confirmAction, createCell, createParagraph, createSection, createTable } from "../widgets.js";
 
 /** @param {Grid} grid @param {string} field @param {number} index */
 function formatElement(grid, field, index) {
+  if (field.endsWith("_units")) {
+    return grid.generators[index].name;
+  }
   return field.endsWith("_feeders")
     ? formatFeeder(grid, index)
     : formatName(field.startsWith("zone_") ? grid.zones : grid.contingencies, index);
@@ -21,7 +25,7 @@ function formatLoadChange(beforeMw, afterMw) {
 }
 
 /** @param {Grid} grid @param {Preview} preview */
-export function renderPreview(grid, preview) {
+function renderPreview(grid, preview) {
   /** @param {string} title @param {string[]} headings @param {Child[][]} rows */
   const createList = (title, headings, rows) =>
     createSection(
@@ -37,6 +41,7 @@ export function renderPreview(grid, preview) {
     formatName(grid.contingencies, entry.contingency),
     createCell(formatIdentifier(entry.after.state), entry.after.state !== "armed" && "warning"),
     formatLoadChange(entry.before.armed_mw, entry.after.armed_mw),
+    formatLoadChange(entry.before.unit_mw, entry.after.unit_mw),
     createCell(
       formatLoadChange(entry.before.shortfall_mw, entry.after.shortfall_mw),
       isWorse(entry) && "critical",
@@ -73,9 +78,33 @@ export function renderPreview(grid, preview) {
       createList("Zones", ["Zone", "Armed"], zoneRows),
       createList(
         "Contingencies",
-        ["Contingency", "State", "Armed", "Shortfall", "Feeders"],
+        ["Contingency", "State", "Armed", "Units", "Shortfall", "Feeders"],
         contingencyRows,
       ),
     ),
   ];
+}
+
+/**
+ * Shows the effect of a change and, on confirmation, commits it against expectedRevision.
+ * @param {Context} context
+ * @param {{title: string, request: object, method: string, path: string, expectedRevision?: number, onCommit(): void}} change
+ */
+export async function previewSettingsChange(context, change) {
+  const { title, request, method, path, expectedRevision, onCommit } = change;
+  /** @param {string} comment @param {string} key */
+  const commit = (comment, key) =>
+    callApi(method, path, { ...request, comment, expected_revision: expectedRevision }, key).then(
+      onCommit,
+    );
+  try {
+    const preview = await callApi("POST", "/settings/preview", request);
+    confirmAction(
+      title,
+      renderPreview(context.grid, preview),
+      context.hasRole("engineer") ? commit : null,
+    );
+  } catch (error) {
+    confirmAction(title, [createParagraph(describeError(error), "critical")], null);
+  }
 }

@@ -52,6 +52,10 @@ function renderEntry(grid, entry) {
       feeder.constraint,
     ]),
   );
+  const unitRows = entry.units.map(({ unit, name, output_mw: outputMw }) => [
+    entry.unreachable_units.includes(unit) ? createCell(`${name}, unreachable`, "critical") : name,
+    formatMw(outputMw),
+  ]);
   return [
     ...entry.undetectable_contingencies.map((id) =>
       createParagraph(
@@ -70,9 +74,12 @@ function renderEntry(grid, entry) {
         `${entry.unreachable_feeders.length} of these feeders would not open: the event would not reach them, or their breakers have failed. The loading and the frequency allow for that.`,
         "critical",
       ),
+    entry.has_withheld_units &&
+      createParagraph("Units are withheld, for the frequency or for the cap on generation.", "warning"),
     createFigures(
       createFigure("Would shed", formatMw(entry.load_mw)),
       createFigure("Feeders", entry.feeders.length),
+      entry.units.length > 0 && createFigure("Would trip", `${formatMw(entry.unit_mw)} of units`),
       createFigure(
         "Afterwards",
         entry.is_secure ? "Secure" : "NOT SECURE",
@@ -105,6 +112,7 @@ function renderEntry(grid, entry) {
     createElement(
       "div",
       { class: "columns" },
+      unitRows.length > 0 && createSection("By unit", createTable(["Unit", "Output"], unitRows)),
       createSection(
         "By zone",
         createTable(

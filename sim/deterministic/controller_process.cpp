@@ -96,15 +96,17 @@ void ControllerProcess::write_to_disk(const raft::WriteRequest& request) {
 void ControllerProcess::record_feed(const FeedContent& content) {
   if (const auto* const reports = std::get_if<ReportBatch>(&content)) {
     for (const TargetReport& report : reports->reports) {
-      world_.add_record("reports",
-                        {{"controller", id_.index},
-                         {"event_id", to_string(report.event)},
-                         {"feeder", report.feeder},
-                         {"status", target_status_names[static_cast<std::size_t>(report.status)]}});
+      nlohmann::json record{
+          {"controller", id_.index},
+          {"event_id", to_string(report.event)},
+          {"feeder", nullptr},
+          {"status", target_status_names[static_cast<std::size_t>(report.status)]}};
+      record[std::string(to_string(report.actuator.kind))] = report.actuator.index;
+      world_.add_record("reports", std::move(record));
     }
   } else if (const auto* const acknowledgements = std::get_if<AcknowledgementBatch>(&content)) {
     for (const AcknowledgedItem& item : acknowledgements->items) {
-      world_.record_acknowledgement(item.event, item.feeder);
+      world_.record_acknowledgement(item.event, item.actuator);
     }
 
   } else if (const auto* const batch = std::get_if<AlarmBatch>(&content)) {

@@ -4,6 +4,7 @@
 
 #include "arming/sort_unique.hpp"
 #include "base/errors.hpp"
+#include "grid/trippable_units.hpp"
 
 namespace ras {
 namespace {
@@ -80,13 +81,23 @@ void mark_unclassified(const Asset& asset, Settings& settings) {
   }
 }
 
+void set_unit_inhibit(UnitId unit, bool is_inhibited, Settings& settings) {
+  std::erase(settings.inhibited_units, unit);
+  if (is_inhibited) {
+    settings.inhibited_units.insert(std::ranges::lower_bound(settings.inhibited_units, unit), unit);
+  }
+}
+
 void copy_exemptions(const Settings& source, Settings& settings) {
+  settings.inhibited_units = source.inhibited_units;
   for (const FeederList list : asset_lists) {
     settings.*list = source.*list;
   }
 }
 
 void add_exemptions(const Settings& source, Settings& settings) {
+  append(settings.inhibited_units, source.inhibited_units);
+  sort_unique(settings.inhibited_units);
   for (const FeederId feeder : source.unclassified_feeders) {
     if (!is_listed(settings.protected_feeders, feeder)) {
       set_membership(settings.unclassified_feeders, feeder, true);
@@ -128,6 +139,12 @@ Settings apply_settings_change(const GridModel& model, const Settings& settings,
     }
   }
   Settings changed = apply_settings_patch(model, settings, other_members);
+  for (const UnitId unit : changed.inhibited_units) {
+    if (find_trippable_unit(model, unit) == nullptr &&
+        !std::ranges::binary_search(settings.inhibited_units, unit)) {
+      throw InputError("inhibited_units: generator {} is not in the grid's trippable_units", unit);
+    }
+  }
   const AssetIndex assets(model);
   for (const auto& [name, list] : exemption_members) {
     restore_retired_feeders(assets, name, settings.*list, changed.*list);
@@ -148,6 +165,9 @@ nlohmann::json make_settings_patch(const GridModel& model, const Settings& curre
   nlohmann::json patch = convert_settings_to_json(changed);
   if (!current.unclassified_feeders.empty()) {
     patch["unclassified_feeders"] = changed.unclassified_feeders;
+  }
+  if (!current.inhibited_units.empty()) {
+    patch["inhibited_units"] = changed.inhibited_units;
   }
   const AssetIndex assets(model);
   for (const auto& [name, list] : exemption_members) {

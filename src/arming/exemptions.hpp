@@ -22,6 +22,9 @@ void set_exemption(const Asset& asset, FeederList list, bool is_exempt, Settings
 /// Protects an asset until it is classified. Has no effect on one that is already protected.
 void mark_unclassified(const Asset& asset, Settings& settings);
 
+/// An inhibit outlasts the unit's registration, so that no change of the model lifts it.
+void set_unit_inhibit(UnitId unit, bool is_inhibited, Settings& settings);
+
 /// Replaces the exemptions of settings with those of source.
 void copy_exemptions(const Settings& source, Settings& settings);
 /// Adds those of source.
@@ -33,7 +36,8 @@ void spread_exemptions(const GridModel& model, const AssetIndex& assets, Setting
 
 /// apply_settings_patch for an operator's change. An array of feeders replaces the exemptions of
 /// the assets in service only. An object, such as {"H-17": false}, changes assets by their keys.
-/// Throws InputError, also for a retired ID that an array adds.
+/// Throws InputError, also for a retired ID that an array adds, and for a new inhibit of a unit
+/// that is not registered.
 Settings apply_settings_change(const GridModel& model, const Settings& settings,
                                const nlohmann::json& patch);
 

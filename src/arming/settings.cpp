@@ -7,7 +7,6 @@
 
 #include "arming/sort_unique.hpp"
 #include "base/errors.hpp"
-#include "grid/trippable_units.hpp"
 
 namespace ras {
 namespace {
@@ -62,9 +61,9 @@ void check_feeders(const GridModel& model, std::string_view name,
 
 void check_inhibited_units(const GridModel& model, const UnitSet& units) {
   for (std::size_t index = 0; index < units.size(); ++index) {
-    if (find_trippable_unit(model, units[index]) == nullptr) {
-      throw InputError("inhibited_units: generator {} is not in the grid's trippable_units",
-                       get_generator_index(units[index]));
+    if (get_generator_index(units[index]) >= model.generators.size()) {
+      throw InputError("inhibited_units: generator {} does not exist; the grid has {} generators",
+                       get_generator_index(units[index]), model.generators.size());
     }
     if (index > 0 && units[index] <= units[index - 1]) {
       throw InputError("inhibited_units: generator {} is not in ascending order",

@@ -8,6 +8,7 @@
 #include "controller/alarms/ems_alarms.hpp"
 #include "controller/alarms/protection_state.hpp"
 #include "controller/alarms/underfrequency_sheds.hpp"
+#include "controller/alarms/unit_alarms.hpp"
 #include "controller/estimation/state_estimator.hpp"
 #include "controller/ticks.hpp"
 #include "grid/retirement.hpp"
@@ -382,6 +383,7 @@ void Controller::update_alarms(Duration monotonic) {
     episode_alarms_.add_alarms(context_, registry_, now, alarms);
     makeup_planner_.add_alarms(alarms);
     add_defective_breaker_alarm(context_.model, state_, alarms);
+    add_tripped_unit_alarm(context_, alarms);
     add_underfrequency_alarm(context_, now, alarms);
     add_command_alarms(context_, alarms);
     default_monitor_.add_alarms(context_, field_monitor_.get_health(), monotonic, alarms);
@@ -431,6 +433,7 @@ std::shared_ptr<const ControllerView> Controller::take_view(Duration monotonic) 
   if (has_state_changed || is_field_due || previous_events != view_.tracked_events) {
     publish_openings(
         context_, estimator_.openings.list_openings(now, tracker_.list_uncommitted_trips()), view_);
+    view_.tripped_units = estimator_.openings.list_tripped_units();
     view_.unproven_openings =
         opening_reports_.list_unproven_openings(state_.get_ledger(), *view_.shed_feeders);
   }

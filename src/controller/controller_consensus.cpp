@@ -225,7 +225,7 @@ void Controller::apply_entry(const raft::Entry& entry, TimePoint now) {
     estimator_.openings.record_trip(trip, true, now);
     tracker_.add_committed_trip(trip, now);
   }
-  if (changes.makeup && changes.makeup->event) {
+  if (changes.makeup && (changes.makeup->event || changes.makeup->unit_order)) {
     tracker_.add_makeup(*changes.makeup, now);
   }
   if (changes.answer) {
@@ -255,7 +255,7 @@ void Controller::publish_changes(const StateChanges& changes) {
   }
   for (const TripRecord& trip : changes.trips) {
     if (trip.event && trip.outcome == TripOutcome::tripped) {
-      batch.items.push_back({*trip.event, trip.actuator.get_feeder()});
+      batch.items.push_back({*trip.event, trip.actuator});
     }
   }
   if (!batch.items.empty()) {

@@ -115,11 +115,13 @@ struct TargetProgress {
 struct TrackedEvent {
   EventRecord record;
   TimePoint heard_at{};
-  std::map<FeederId, TargetProgress> targets;
+  std::map<ActuatorId, TargetProgress> targets;
   /// The load of the trips that substations have confirmed, committed or not.
   double confirmed_mw = 0;
-  /// When each of those was commanded.
-  std::map<FeederId, TimePoint> command_times;
+  /// When each confirmed trip was commanded.
+  std::map<ActuatorId, TimePoint> command_times;
+  /// As confirmed_mw, for the output of units.
+  double confirmed_unit_mw = 0;
 };
 
 struct ControllerView {
@@ -148,6 +150,8 @@ struct ControllerView {
       std::make_shared<const std::vector<Opening>>();
   /// Null unless an overload needs the operator.
   std::shared_ptr<const ReliefProposal> relief_proposal;
+  /// From OpeningEstimator::list_tripped_units.
+  std::map<UnitId, TripRecord> tripped_units;
 };
 
 }  // namespace ras

@@ -14,16 +14,16 @@ inline constexpr std::array<std::string_view, 4> target_status_names = {
 
 struct TargetReport {
   EventId event;
-  FeederId feeder = 0;
+  ActuatorId actuator;
   TargetStatus status = TargetStatus::unconfirmed;
 
   bool operator==(const TargetReport&) const = default;
 };
 
-/// Committed by a majority: an event if feeder is absent, and otherwise a trip.
+/// Committed by a majority: an event if actuator is absent, and otherwise a trip.
 struct AcknowledgedItem {
   EventId event;
-  std::optional<FeederId> feeder;
+  std::optional<ActuatorId> actuator;
 
   bool operator==(const AcknowledgedItem&) const = default;
 };

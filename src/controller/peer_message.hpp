@@ -36,8 +36,9 @@ struct CoverageReport {
 struct TripRelay {
   EventId event;
   std::vector<FeederId> feeders;
+  UnitSet units;
 
-  RAS_FIELDS(event, feeders)
+  RAS_FIELDS(event, feeders, units)
 };
 
 /// To the leader: the sender has seen an acknowledged occurrence of an alarm end.

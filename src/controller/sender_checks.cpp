@@ -31,7 +31,12 @@ bool is_own_statement(const GridModel& model, NodeId substation, const Statement
     return owns_feeder(opening->feeder) && std::isfinite(opening->load_mw);
   }
   const auto* const selection = std::get_if<Selection>(&statement);
-  return selection != nullptr && !selection->report.id.is_test && selection->units.empty() &&
+  return selection != nullptr && !selection->report.id.is_test &&
+         std::ranges::all_of(selection->units,
+                             [&](const SelectedUnit& selected) {
+                               return owns_point(model, substation, get_point(selected.unit)) &&
+                                      selected.earlier_position <= EarlierPosition::open;
+                             }) &&
          are_events_valid(model, {&selection->report, 1}) &&
          std::ranges::all_of(selection->feeders, [&](const SelectedFeeder& selected) {
            return owns_feeder(selected.feeder) &&
@@ -99,7 +104,7 @@ bool may_send(const GridModel& model, const GridModel& sender_model, NodeId send
                                return is_own_statement(model, sender, statement);
                              }) &&
          std::ranges::all_of(confirmation.trips, [&](const TripRecord& trip) {
-           return trip.actuator.is_feeder() &&
+           return (trip.actuator.is_feeder() || (trip.actuator.is_unit() && trip.event)) &&
                   owns_point(model, sender, get_point(trip.actuator)) &&
                   trip.cause <= TripCause::relief && trip.outcome <= TripOutcome::breaker_failed &&
                   std::isfinite(trip.load_mw) && trip.earlier_position <= EarlierPosition::open &&

@@ -7,16 +7,6 @@
 namespace ras {
 namespace {
 
-constexpr double min_unit_cost = 0.001;
-constexpr double max_unit_cost = 100;
-/// The tables assume that a unit opens together with the feeders that make up for it.
-constexpr double max_response_ms = 200;
-
-bool is_generating_unit(const GridModel& model, std::uint32_t generator) {
-  return !model.generators[generator].is_interconnector &&
-         std::ranges::count(model.embedded_dc_terminals, generator) == 0;
-}
-
 void check_register_range(const std::string& name, double value, double minimum, double maximum) {
   if (!(value >= minimum && value <= maximum)) {
     throw InputError("{} is {}, but must be between {} and {}", name, value, minimum, maximum);
@@ -24,6 +14,11 @@ void check_register_range(const std::string& name, double value, double minimum,
 }
 
 }  // namespace
+
+bool is_generating_unit(const GridModel& model, std::uint32_t generator) {
+  return !model.generators[generator].is_interconnector &&
+         std::ranges::count(model.embedded_dc_terminals, generator) == 0;
+}
 
 void register_units(const UnitRegistration& registration, GridModel& model) {
   if (!registration.registers_all) {
@@ -92,16 +87,7 @@ void validate_trippable_units(const GridModel& model) {
     }
     is_registered[generator] = true;
     check_register_range(name + ": cost", unit.cost, min_unit_cost, max_unit_cost);
-    check_register_range(name + ": response_ms", unit.response_ms, 0, max_response_ms);
-  }
-}
-
-void reject_trippable_units(const GridModel& model, std::string_view source_name) {
-  if (!model.trippable_units.empty()) {
-    throw InputError(
-        "{}: trippable_units has {} units, but a running scheme cannot trip units yet. Remove "
-        "them, or study them offline with ras-arm",
-        source_name, model.trippable_units.size());
+    check_register_range(name + ": response_ms", unit.response_ms, 0, max_unit_response_ms);
   }
 }
 

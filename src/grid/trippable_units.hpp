@@ -6,6 +6,14 @@
 
 namespace ras {
 
+inline constexpr double min_unit_cost = 0.001;
+inline constexpr double max_unit_cost = 100;
+/// The tables assume that a unit opens together with the feeders that make up for it.
+inline constexpr double max_unit_response_ms = 200;
+
+/// False for an interconnector or a DC terminal, which cannot be registered.
+bool is_generating_unit(const GridModel& model, std::uint32_t generator);
+
 /// The keys trippable_units and max_generation_trip_mw of a scenario, and the flags of ras-grid.
 struct UnitRegistration {
   static constexpr double max_cap_mw = 1e6;
@@ -29,9 +37,5 @@ std::optional<ContingencyId> find_monitoring_contingency(const GridModel& model,
 
 /// Throws InputError, naming the element and field. The generators must be valid.
 void validate_trippable_units(const GridModel& model);
-
-/// Throws InputError if the model registers a unit, because a running scheme cannot command one.
-/// source_name is the file or request that the model is from.
-void reject_trippable_units(const GridModel& model, std::string_view source_name);
 
 }  // namespace ras

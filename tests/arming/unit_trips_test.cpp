@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include "arming/exemptions.hpp"
 #include "arming/reporting/computed_image.hpp"
 #include "arming/reporting/table_json.hpp"
 #include "base/errors.hpp"
@@ -277,7 +278,7 @@ TEST_F(UnitTripsTest, OnlyARegisteredUnitCanBeInhibited) {
   EXPECT_EQ(apply_settings_patch(model, settings, convert_settings_to_json(patched)), patched);
   EXPECT_THAT(
       [&] {
-        apply_settings_patch(model, settings, {{"inhibited_units", {0}}});
+        apply_settings_change(model, settings, {{"inhibited_units", {0}}});
       },
       testing::ThrowsMessage<InputError>(testing::HasSubstr("generator 0 is not in")));
 }

@@ -13,7 +13,7 @@ def list_operations(cluster, command):
 
 
 def read_zone_cell(console, contingency, zone):
-    selector = f".matrix tbody tr:nth-child({contingency + 1}) td:nth-child({zone + 9})"
+    selector = f".matrix tbody tr:nth-child({contingency + 1}) td:nth-child({zone + 10})"
     return int(console.get_text(selector) or 0)
 
 

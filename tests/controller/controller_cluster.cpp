@@ -25,8 +25,8 @@ TablePointer get_test_default_table() {
 std::map<FeederId, TargetStatus> ControllerRecord::get_statuses(const EventId& event) const {
   std::map<FeederId, TargetStatus> statuses;
   for (const auto& [time, report] : reports) {
-    if (report.event == event) {
-      statuses[report.feeder] = report.status;
+    if (report.event == event && report.actuator.is_feeder()) {
+      statuses[report.actuator.get_feeder()] = report.status;
     }
   }
   return statuses;

@@ -46,8 +46,8 @@ class FailedBreakers : public ShedFixture {
 
   std::vector<FeederId> list_failures() {
     std::vector<FeederId> feeders;
-    for (const auto& [feeder, failed_at] : get_view(get_leader())->field->breaker_failures) {
-      feeders.push_back(feeder);
+    for (const auto& [actuator, failed_at] : get_view(get_leader())->field->breaker_failures) {
+      feeders.push_back(actuator.get_feeder());
     }
     return feeders;
   }
@@ -114,7 +114,8 @@ TEST_F(FailedBreakers, AreLastInTheLocalDefaultAndInNoShare) {
     return !jammed_feeders.contains(listed.feeder);
   }));
 
-  ASSERT_EQ(execute(get_follower(), ClearBreakerFailures{failed}).status, CommandStatus::committed);
+  ASSERT_EQ(execute(get_follower(), ClearBreakerFailures{list_actuators(failed, {})}).status,
+            CommandStatus::committed);
   run_for(2s);
   EXPECT_EQ(find_substation(*get_history().default_table), before);
 }
@@ -157,7 +158,8 @@ TEST_F(FailedBreakers, AreArmedAgainAfterALocalTestOrAnOperatorsClearance) {
   grid.set_feeder_closed(failed[0], true);
   run_for(1s);
   EXPECT_THAT(list_failures(), ElementsAre(failed[1]));
-  EXPECT_EQ(execute(get_follower(), ClearBreakerFailures{failed}).status, CommandStatus::refused);
+  EXPECT_EQ(execute(get_follower(), ClearBreakerFailures{list_actuators(failed, {})}).status,
+            CommandStatus::refused);
   EXPECT_EQ(execute(get_follower(), ClearBreakerFailures{{failed[1]}}).status,
             CommandStatus::committed);
   // A new leader finds the same failure in the history, and must not record it again.

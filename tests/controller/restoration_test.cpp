@@ -206,7 +206,7 @@ TEST_F(Restorations, StatusOfATargetThatWasOpenAlreadyOutlastsTheTracking) {
   run_for(65s);
   const EventSummary summary = summarize_event(*get_view(get_follower()), event.id).value();
   EXPECT_THAT(summary.targets,
-              Contains(AllOf(Field(&TargetTimeline::feeder, targets.front()),
+              Contains(AllOf(Field(&TargetTimeline::actuator, ActuatorId(targets.front())),
                              Field(&TargetTimeline::status, TargetStatus::tripped))));
 }
 
@@ -231,7 +231,7 @@ TEST_F(Restorations, MakeupFeederIsNoTargetOfALaterEventOfItsEpisode) {
       StoredEvent{.record = {second}, .episode = first, .entry = {.feeders = {1, 2, 3}}}));
   const ControllerView view{.history = std::make_shared<const History>(history)};
   EXPECT_THAT(summarize_event(view, second)->targets,
-              ElementsAre(Field(&TargetTimeline::feeder, 3)));
+              ElementsAre(Field(&TargetTimeline::actuator, ActuatorId(3))));
 }
 
 TEST_F(Restorations, SubstationThatReportsOnceASecondIsRestored) {

@@ -42,15 +42,12 @@ TEST(TrippableUnits, NoneLeavesTheFileAsItWas) {
   GridModel model = make_three_generators();
   register_units({false, 800}, model);
   EXPECT_THAT(format_grid(model), testing::Not(HasSubstr("trip")));
-  EXPECT_NO_THROW(reject_trippable_units(model, "grid.json"));
 }
 
 TEST(TrippableUnits, CostDefaultsToATwentiethOfCustomerLoad) {
   const GridModel model = read_register(
       json::parse(R"({"trippable_units": [{"generator": 2}], "max_generation_trip_mw": 0})"));
   EXPECT_EQ(model.trippable_units.at(0).cost, 0.05);
-  EXPECT_THAT([&] { reject_trippable_units(model, "grid.json"); },
-              ThrowsMessage<InputError>(HasSubstr("grid.json: trippable_units has 1 units, but")));
 }
 
 TEST(TrippableUnits, InvalidRegisterNamesItsElement) {

@@ -203,6 +203,22 @@ TEST_F(SchemePointsTest, AConfirmedTripIsSentOnceAndBeforeItsCommit) {
   EXPECT_THAT(take_feeder_changes(), IsEmpty());
 }
 
+TEST_F(SchemePointsTest, AUnitIsOnFromItsTripUntilItClosesAndIsNoFeeder) {
+  constexpr ObjectAddress unit_address = 500'004;
+  take_changes(unit_address);
+  const TripRecord trip{
+      .actuator = UnitId{4}, .event = EventId{2, 1}, .commanded_at = start_time + 50ms};
+  history->insert_event(std::make_shared<StoredEvent>(
+      StoredEvent{.record = {*trip.event, start_time}, .unit_trips = {{trip}}}));
+  view.tripped_units = {{UnitId{4}, trip}};
+  EXPECT_THAT(take_changes(unit_address),
+              ElementsAre(Point{unit_address, true, Quality::good, trip.commanded_at}));
+  EXPECT_FALSE(std::get<bool>(find_point(feeder_address).value));
+  view.tripped_units.clear();
+  EXPECT_THAT(take_changes(unit_address),
+              ElementsAre(Point{unit_address, false, Quality::good, start_time + 3s}));
+}
+
 TEST_F(SchemePointsTest, ARestartSendsTheStateAndNoTrip) {
   view.status.consensus.is_caught_up = false;
   take_feeder_changes();

@@ -35,6 +35,7 @@ require_exact_members(OPENAPI)
 OPENAPI["components"]["schemas"]["Revision"]["required"].remove("settings")
 # It is absent while it is empty.
 OPENAPI["components"]["schemas"]["Settings"]["required"].remove("unclassified_feeders")
+OPENAPI["components"]["schemas"]["Settings"]["required"].remove("inhibited_units")
 # A case with no solution has no branch and no bus.
 OPENAPI["components"]["schemas"]["AcResult"]["required"] = ["verdict"]
 

@@ -147,12 +147,3 @@ def test_dc_line_within_one_island_is_refused_as_a_contingency(examples, grid_fi
         [BIN_DIRECTORY / "rasctl", *command], cwd=examples, capture_output=True, text=True
     )
     assert result.returncode == 2 and "'Link' is a DC line within one AC island" in result.stderr
-
-
-def test_grid_with_trippable_units_is_refused(examples):
-    conversion = ["--case", examples / "case.m", "--trippable-units", "all"]
-    converted = subprocess.check_output([BIN_DIRECTORY / "ras-grid", *conversion])
-    (examples / "grid.json").write_bytes(converted)
-    command = [BIN_DIRECTORY / "rasctl", "inventory", "--grid", "grid.json"]
-    result = subprocess.run(command, cwd=examples, capture_output=True, text=True)
-    assert result.returncode == 2 and "cannot trip units yet" in result.stderr, result.stderr

@@ -47,6 +47,10 @@ def convert_released_documents(documents):
             for event in document.get("items", [document]):
                 if event["is_test"]:
                     convert_functional_test(event)
+        elif path.startswith("/actions"):
+            for action in document["items"]:
+                if (action.get("command") or {}).get("kind") == "functional_test":
+                    action["command"]["actual_mw"] = 0
         elif path.startswith("/matrix"):
             for row in document["contingencies"]:
                 row["entry_mw"] = row["armed_mw"]

@@ -94,6 +94,7 @@ void add_action_commands(CLI::App& app, Session& session);
 void add_upgrade_commands(CLI::App& app, Session& session);
 void add_breaker_commands(CLI::App& app, Session& session);
 void add_relief_commands(CLI::App& app, Session& session);
+void add_unit_commands(CLI::App& app, Session& session);
 void add_event_commands(CLI::App& app, Session& session);
 void add_init_commands(CLI::App& app, Session& session);
 void add_user_commands(CLI::App& app, Session& session);

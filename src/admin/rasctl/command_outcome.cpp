@@ -80,10 +80,12 @@ void wait_for_outcome(Session& session, Json& reply, std::string_view expected_s
 std::string summarize_command(const Json& command, bool is_provisional) {
   const std::string message = command.at("message");
   const bool is_test = command.at("kind") == "functional_test";
-  return fmt::format("{}: {} feeders {}{}{}{}{}",
+  const std::size_t unit_count = command.value("operated_units", Json::array()).size();
+  return fmt::format("{}: {} feeders {}{}{}{}{}{}",
                      is_provisional ? "outcome unknown" : describe_state(command),
-                     command.at("operated_feeders").size(), is_test ? "on time" : "operated",
-                     is_provisional ? " so far" : "",
+                     command.at("operated_feeders").size(),
+                     unit_count > 0 ? fmt::format("and {} units ", unit_count) : "",
+                     is_test ? "on time" : "operated", is_provisional ? " so far" : "",
                      is_test ? "" : fmt::format(", {} MW", format_decimal(command.at("actual_mw"))),
                      message.empty() ? "" : "; ", message);
 }
@@ -92,6 +94,11 @@ void print_command(Session& session, const Json& command, bool is_provisional) {
   fmt::print("Command {} {}.\n", command.at("command_id").dump(),
              format_value(summarize_command(command, is_provisional)));
   for (const std::string kind : {"failed", "unconfirmed"}) {
+    for (const std::uint32_t unit : command.value(kind + "_units", Json::array())) {
+      fmt::print(
+          "  {}: {}\n", kind,
+          format_value(get_element_name(session.get_grid(), {ElementKind::generator, unit})));
+    }
     for (const FeederId feeder : command.at(kind + "_feeders")) {
       const std::string label =
           has_listed_feeder(command, "unproven_feeders", feeder)    ? "needs --confirm"

@@ -1,5 +1,6 @@
 #include "admin/rasctl/command.hpp"
 #include "admin/rasctl/event_text.hpp"
+#include "admin/registers/unit_register.hpp"
 
 namespace ras::rasctl {
 namespace {
@@ -19,6 +20,10 @@ struct EventArguments {
 
 std::string describe_event_subject(const Json& event) {
   const std::string kind = event.value("kind", "opening");
+  if (const Json cause = event.value("commanded_by", Json()); !cause.is_null()) {
+    return fmt::format("{} (tripped for {})", format_value(event.at("contingency_name")),
+                       format_value(cause));
+  }
   return event.at("contingency_name").get<std::string>() + (kind == "opening" ? ""
                                                             : kind == "recovery"
                                                                 ? " (recovery)"
@@ -29,12 +34,13 @@ void list_events(Session& session, const ListArguments& arguments) {
   session.print_result(
       session.get_connection().fetch_items("/events", arguments.limit), [&](const Json& items) {
         TextTable table({"EVENT", "DETECTED", "CONTINGENCY", "VERSION", "TARGETS", "TRIPPED", "MW",
-                         "LATENCY MS"});
+                         "UNIT MW", "LATENCY MS"});
         for (const Json& event : items) {
           table.add_row({event.at("event_id"), format_time(event.at("detected_at_us")),
                          describe_event_subject(event), event.at("version"),
                          event.at("target_count"), event.at("status_counts").at("tripped"),
                          format_decimal(event.at("tripped_mw")),
+                         format_decimal(event.value("tripped_unit_mw", Json())),
                          format_decimal(event.at("latency_ms"))});
         }
         table.print();
@@ -54,14 +60,14 @@ void export_sequence(Session& session, const EventArguments& arguments) {
 void list_episodes(Session& session, const ListArguments& arguments) {
   session.print_result(
       session.get_connection().fetch_items("/episodes", arguments.limit), [](const Json& items) {
-        TextTable table(
-            {"DETECTED", "VERSION", "ENTRY MW", "TRIPPED MW", "FEEDERS", "MAKE-UP", "EVENTS"});
+        TextTable table({"DETECTED", "VERSION", "ENTRY MW", "TRIPPED MW", "FEEDERS", "MAKE-UP",
+                         "UNIT MW", "EVENTS"});
         for (const Json& episode : items) {
-          table.add_row({format_time(episode.at("detected_at_us")), episode.at("version"),
-                         format_decimal(episode.at("entry_mw")),
-                         format_decimal(episode.at("tripped_mw")),
-                         episode.at("tripped_feeders").size(), episode.at("makeup_feeders").size(),
-                         episode.at("event_ids")});
+          table.add_row(
+              {format_time(episode.at("detected_at_us")), episode.at("version"),
+               format_decimal(episode.at("entry_mw")), format_decimal(episode.at("tripped_mw")),
+               episode.at("tripped_feeders").size(), episode.at("makeup_feeders").size(),
+               format_decimal(episode.value("tripped_unit_mw", Json())), episode.at("event_ids")});
         }
         table.print();
       });
@@ -95,6 +101,43 @@ void list_trips(Session& session, const TripArguments& arguments) {
   });
 }
 
+struct UnitTripArguments {
+  std::size_t limit = 20;
+  std::string unit;
+};
+
+void list_unit_trips(Session& session, const UnitTripArguments& arguments) {
+  const std::string query =
+      arguments.unit.empty()
+          ? ""
+          : fmt::format("?unit={}", resolve_unit_argument(session.get_grid(), arguments.unit));
+  session.print_result(
+      session.get_connection().fetch_items("/unit-trips" + query, arguments.limit),
+      [](const Json& items) {
+        TextTable table({"COMMANDED", "UNIT", "EVENT", "CAUSE", "VERSION", "OUTCOME", "MW"});
+        for (const Json& trip : items) {
+          table.add_row({format_time(trip.at("commanded_at_us")), trip.at("unit_name"),
+                         trip.at("event_id"), trip.at("cause"), trip.at("version"),
+                         trip.at("outcome"), format_decimal(trip.at("output_mw"))});
+        }
+        table.print();
+      });
+}
+
+void print_unit_targets(const Json& targets) {
+  TextTable table({"UNIT", "STATUS", "CAUSE", "COMMAND MS", "REPORT MS", "MW"});
+  for (const Json& target : targets) {
+    const Json& trip = target.at("trip");
+    table.add_row({target.at("unit_name"), target.at("status"),
+                   trip.is_null() ? Json() : trip.at("cause"),
+                   format_decimal(target.at("command_delay_ms")),
+                   format_decimal(target.at("report_delay_ms")),
+                   format_decimal(trip.is_null() ? Json() : trip.at("output_mw"))});
+  }
+  fmt::print("\n");
+  table.print();
+}
+
 void list_openings(Session& session, const TripArguments& arguments) {
   session.print_result(
       fetch_feeder_records(session, "/openings", arguments), [](const Json& items) {
@@ -120,6 +163,9 @@ void print_event_report(const Json& event, bool lists_all) {
                     fmt::format("{:.1f} to {:.1f}", event.at("power_mw").get<double>(),
                                 remaining_mw.get<double>())});
   }
+  if (const Json cause = event.value("commanded_by", Json()); !cause.is_null()) {
+    totals.add_row({"Tripped by the scheme for", cause});
+  }
   totals.add_row({"Detected", format_time(event.at("detected_at_us"))});
   totals.add_row({event.value("is_version_stated", true) ? "Version" : "Version (derived)",
                   event.at("version")});
@@ -139,6 +185,10 @@ void print_event_report(const Json& event, bool lists_all) {
     totals.add_row({"  entry (MW)", format_decimal(episode.at("entry_mw"))});
     totals.add_row({"  tripped (MW)", format_decimal(episode.at("tripped_mw"))});
     totals.add_row({"  make-up feeders", episode.at("makeup_feeders").size()});
+    if (!episode.value("entry_units", Json::array()).empty()) {
+      totals.add_row({"  units in the entry (MW)", format_decimal(episode.at("entry_unit_mw"))});
+      totals.add_row({"  units tripped (MW)", format_decimal(episode.at("tripped_unit_mw"))});
+    }
   }
   if (event.at("withheld_mw") > 0 || event.at("deferred_mw") > 0) {
     totals.add_row({"  relief withheld (MW)", format_decimal(event.at("withheld_mw"))});
@@ -150,6 +200,10 @@ void print_event_report(const Json& event, bool lists_all) {
                                 opening.at("feeders").size())});
   }
   totals.print();
+  const Json units = event.value("unit_targets", Json::array());
+  if (!units.empty()) {
+    print_unit_targets(units);
+  }
 
   TextTable targets(
       {"ID", "FEEDER", "SUBSTATION", "STATUS", "CAUSE", "COMMAND MS", "REPORT MS", "MW"});
@@ -165,8 +219,9 @@ void print_event_report(const Json& event, bool lists_all) {
     }
   }
   fmt::print("\n");
-  targets.print(event.at("targets").empty() ? "The event has no targets."
-                                            : "No target is missing.");
+  targets.print(!units.empty()                ? "No feeder is missing."
+                : event.at("targets").empty() ? "The event has no targets."
+                                              : "No target is missing.");
 }
 
 void add_event_commands(CLI::App& app, Session& session) {
@@ -188,6 +243,10 @@ void add_event_commands(CLI::App& app, Session& session) {
     command.add_option("--feeder", arguments.feeder, "Only this feeder's");
   };
   add_feeder_list("trips", "List the stored trips", list_trips);
+  auto [unit_trips, unit_arguments] =
+      add_command(group, "unit-trips", "List the stored trips of units", session, list_unit_trips);
+  add_limit_option(unit_trips, unit_arguments.limit);
+  unit_trips.add_option("--unit", unit_arguments.unit, "Only this unit's");
   add_feeder_list("openings", "List the openings with no known command", list_openings);
 }
 

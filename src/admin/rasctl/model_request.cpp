@@ -8,6 +8,7 @@
 #include "grid/element_names.hpp"
 #include "grid/grid_file.hpp"
 #include "grid/retirement.hpp"
+#include "grid/trippable_units.hpp"
 
 namespace ras::rasctl {
 namespace {
@@ -77,6 +78,23 @@ void add_listed_exemptions(const GridModel& current, const GridModel& successor,
     const Asset& asset = assets.get_asset(ids[row]);
     if (asset.active_feeder && asset.feeders.front() >= current.feeders.size()) {
       mark_unclassified(asset, settings);
+    }
+  }
+}
+
+/// A register inhibits only the units that it adds.
+void add_listed_unit_inhibits(const GridModel& current, const GridModel& successor,
+                              const IdMap& ids, const Settings& listed, Settings& settings) {
+  for (const UnitId row : listed.inhibited_units) {
+    const UnitId id{ids[get_generator_index(row)]};
+    if (find_trippable_unit(successor, id) == nullptr) {
+      continue;
+    }
+    if (find_trippable_unit(current, id) == nullptr) {
+      set_unit_inhibit(id, true, settings);
+    } else if (!std::ranges::binary_search(settings.inhibited_units, id)) {
+      fmt::print(stderr, "note: {} stays uninhibited; `rasctl import units` changes that\n",
+                 get_element_name(successor, {ElementKind::generator, get_generator_index(id)}));
     }
   }
 }
@@ -168,6 +186,7 @@ ModelRequest make_model_request(GridModel current, const Settings& settings,
   copy_added_settings(current, proposed, ids, listed_settings, changed);
   add_listed_exemptions(current, successor, ids.feeders, listed_settings,
                         !files.feeders_file.empty(), changed);
+  add_listed_unit_inhibits(current, successor, ids.generators, listed_settings, changed);
   // The controller recognizes a feeder whose key is generated only by its name.
   for (FeederId id = 0; id < current.feeders.size(); ++id) {
     if (fold_name(current.feeders[id].name) != fold_name(successor.feeders[id].name)) {

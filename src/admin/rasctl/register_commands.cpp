@@ -18,6 +18,7 @@ const std::map<std::string, const Register*>& get_registers() {
       {"contingencies", &get_contingency_register()},
       {"groups", &get_group_register()},
       {"ratings", &get_rating_register()},
+      {"units", &get_unit_register()},
       {"priorities", &get_priority_register()}};
   return registers;
 }
@@ -119,7 +120,7 @@ void add_register_commands(CLI::App& app, Session& session) {
   importer.add_option("file", import_arguments.file, "It may list only some elements")->required();
   importer.footer(
       "Columns: asset_key or feeder, protected, inhibited | contingency, gain, mode | zone, "
-      "priority");
+      "priority | substation, unit, inhibited");
   add_encoding_option(importer, import_arguments.encoding);
   add_change_options(importer, import_arguments.change);
 

@@ -61,14 +61,20 @@ void list_loop_actions(Session& session, const ListArguments& arguments) {
   session.print_result(
       session.get_connection().fetch_items("/loop-actions", arguments.limit),
       [](const Json& items) {
-        TextTable table({"ID", "ISSUED", "CAUSE", "PLANNED MW", "TRIPPED MW", "EVIDENCE"});
+        TextTable table({"ID", "ISSUED", "CAUSE", "PLANNED MW", "TRIPPED MW", "UNITS", "EVIDENCE"});
         for (const Json& item : items) {
+          Json units = Json::array();
+          for (const Json& target : item.at("unit_targets")) {
+            units.push_back(
+                fmt::format("{} {}", target.at("unit").dump(), format_value(target.at("status"))));
+          }
           table.add_row(
               {item.at("action_id"), format_time(item.at("issued_at_us")), item.at("cause"),
-               format_decimal(item.at("planned_mw")), format_decimal(item.at("tripped_mw")),
+               format_decimal(item.at("planned_mw")), format_decimal(item.at("tripped_mw")), units,
                item.at("replaced_event_id").is_null()
                    ? describe_overloads(item.at("overloads"))
-                   : fmt::format("{} failed targets of event {}", item.at("failed_feeders").size(),
+                   : fmt::format("{} failed targets of event {}",
+                                 item.at("failed_feeders").size() + item.at("failed_units").size(),
                                  format_value(item.at("replaced_event_id")))});
         }
         table.print("No loop has acted.");

@@ -102,6 +102,17 @@ void apply_register_zones(const CsvTable& table, const SchemeFiles& files, const
   }
 }
 
+/// A case states no contracts, so its units keep those in service.
+void keep_unit_register(const GridModel& current, GridModel& imported) {
+  const IdMap ids = match_models(current, imported).generators;
+  for (std::uint32_t index = 0; index < ids.size(); ++index) {
+    if (const TrippableUnit* const unit = find_trippable_unit(current, UnitId{ids[index]})) {
+      imported.trippable_units.emplace_back(*unit).generator = UnitId{index};
+    }
+  }
+  imported.max_generation_trip_mw = current.max_generation_trip_mw;
+}
+
 std::vector<std::optional<FeederId>> list_stated_ids(const CsvTable& table) {
   std::vector<std::optional<FeederId>> ids;
   for (const CsvRow& row : table.get_rows()) {
@@ -133,6 +144,12 @@ void add_model_options(CLI::App& command, SchemeFiles& files) {
   command.add_option("--groups", files.groups_file, "The named groups, as CSV");
   command.add_option("--ratings", files.ratings_file,
                      "Some or all branches' emergency ratings, as CSV");
+  command.add_option("--units", files.units_file,
+                     "The units that are contracted for trips, as CSV");
+  command
+      .add_option("--max-generation-trip-mw", files.max_generation_trip_mw,
+                  "The most generation that one episode may trip")
+      ->check(CLI::Range(0.0, UnitRegistration::max_cap_mw));
   add_encoding_option(command, files.encoding);
   add_import_flags(command, files.overrides);
 }
@@ -152,6 +169,7 @@ std::pair<GridModel, Settings> load_scheme(const SchemeFiles& files, const GridM
       keep_zones(base, grid);
     }
     keep_commissioned_values(base, files, grid);
+    keep_unit_register(base, grid);
   }
   const double case_load_mw = get_total_load_mw(grid);
   if (!files.contingencies_file.empty() && files.groups_file.empty() && !grid.groups.empty()) {
@@ -166,6 +184,7 @@ std::pair<GridModel, Settings> load_scheme(const SchemeFiles& files, const GridM
                                    std::pair(&get_contingency_register(), files.contingencies_file),
                                    std::pair(&get_group_register(), files.groups_file),
                                    std::pair(&get_rating_register(), files.ratings_file),
+                                   std::pair(&get_unit_register(), files.units_file),
                                    std::pair(&get_priority_register(), files.priorities_file)}) {
     if (!path.empty()) {
       tables.emplace_back(kind, load_register_file(*kind, path, files.encoding));
@@ -177,8 +196,13 @@ std::pair<GridModel, Settings> load_scheme(const SchemeFiles& files, const GridM
       }
     }
   }
+  if (files.max_generation_trip_mw) {
+    grid.max_generation_trip_mw = files.max_generation_trip_mw;
+  } else if (!grid.trippable_units.empty() && !grid.max_generation_trip_mw) {
+    throw InputError("{}: registers {} units, so --max-generation-trip-mw is required",
+                     files.units_file, grid.trippable_units.size());
+  }
   validate_grid(grid);
-  reject_trippable_units(grid, files.grid_file);
   if (base.buses.empty()) {
     complete_asset_keys(grid);
   } else if (!files.feeders_file.empty()) {
@@ -205,9 +229,9 @@ std::pair<GridModel, Settings> load_scheme(const SchemeFiles& files, const GridM
     }
     std::vector<std::uint32_t> ids(table.get_rows().size());
     std::iota(ids.begin(), ids.end(), 0);
-    apply_register_settings(
-        *kind, table, kind->replace_elements != nullptr ? ids : kind->resolve_rows(table, grid),
-        settings);
+    const bool are_rows_ids = kind->replace_elements != nullptr && kind != &get_unit_register();
+    apply_register_settings(*kind, table, are_rows_ids ? ids : kind->resolve_rows(table, grid),
+                            settings);
   }
   if (!base.buses.empty()) {
     settings.unclassified_feeders = list_unclassified_feeders(

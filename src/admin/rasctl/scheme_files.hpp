@@ -13,6 +13,8 @@ struct SchemeFiles {
   std::string contingencies_file;
   std::string groups_file;
   std::string ratings_file;
+  std::string units_file;
+  std::optional<double> max_generation_trip_mw;
   std::string priorities_file;
   std::string encoding;
 };

@@ -10,6 +10,9 @@ ElementKind get_element_kind(const std::string& field) {
   if (field.ends_with("_feeders")) {
     return ElementKind::feeder;
   }
+  if (field.ends_with("_units")) {
+    return ElementKind::generator;
+  }
   return field.starts_with("zone_") ? ElementKind::zone : ElementKind::contingency;
 }
 
@@ -83,8 +86,8 @@ void submit_rollback(Session& session, const ChangeOptions& options,
   const auto target =
       session.get_connection().find_json(fmt::format("/settings/history/{}", target_revision));
   const Json settings = convert_settings_to_json(current.settings);
-  for (const char* const field : {"protected_feeders", "inhibited_feeders"}) {
-    if (target && target->at("settings").at(field) != settings.at(field)) {
+  for (const char* const field : {"protected_feeders", "inhibited_feeders", "inhibited_units"}) {
+    if (target && target->at("settings").value(field, Json()) != settings.value(field, Json())) {
       fmt::print(stderr, "note: revision {} had other {}, which a rollback does not change\n",
                  target_revision, field);
     }
@@ -107,15 +110,17 @@ void print_entry_changes(const GridModel& grid, const Json& preview) {
   }
   fmt::print("\n");
 
-  TextTable entries(
-      {"ID", "CONTINGENCY", "STATE", "ARMED MW", "SHORTFALL MW", "FEEDERS ADDED", "REMOVED"});
+  TextTable entries({"ID", "CONTINGENCY", "STATE", "ARMED MW", "UNIT MW", "UNITS", "SHORTFALL MW",
+                     "FEEDERS ADDED", "REMOVED"});
   for (const Json& row : preview.at("contingencies")) {
     const auto format_member = [&](const char* name, auto format) {
-      return format_transition(format(row.at("before").at(name)), format(row.at("after").at(name)));
+      return format_transition(format(row.at("before").value(name, Json())),
+                               format(row.at("after").value(name, Json())));
     };
     entries.add_row({row.at("contingency"), grid.contingencies.at(row.at("contingency")).name,
                      format_member("state", format_value),
                      format_member("armed_mw", format_decimal),
+                     format_member("unit_mw", format_decimal), format_member("units", format_value),
                      format_member("shortfall_mw", format_decimal), row.at("added_feeder_count"),
                      row.at("removed_feeder_count")});
   }

@@ -1,4 +1,5 @@
 #include "admin/rasctl/settings_change.hpp"
+#include "admin/registers/unit_register.hpp"
 #include "arming/exemptions.hpp"
 
 namespace ras::rasctl {
@@ -10,6 +11,7 @@ constexpr const char* set_examples = R"(Examples:
   rasctl settings set contingency_caps_mw.17=400 zone_caps_mw.4=null
   rasctl settings set allows_large_relief.78=yes --preview
   rasctl settings set protected_feeders.F120=yes inhibited_feeders.88=no
+  rasctl settings set inhibited_units.12=yes
   rasctl settings set protected_feeders.asset:H-17=no)";
 
 struct ShowArguments {
@@ -81,7 +83,7 @@ Json parse_value(const std::string& text) {
 }
 
 /// assignment is FIELD=VALUE or FIELD.ELEMENT=VALUE. It is added to patch, or for one feeder
-/// applied to settings.
+/// or unit applied to settings.
 void add_assignment(Session& session, const std::string& assignment, Json& patch,
                     Settings& settings) {
   const auto equals = assignment.rfind('=');
@@ -112,6 +114,9 @@ void add_assignment(Session& session, const std::string& assignment, Json& patch
         NameIndex::index_feeders(session.get_grid()).resolve_asset(element),
         field == "protected_feeders" ? &Settings::protected_feeders : &Settings::inhibited_feeders,
         require_flag(), settings);
+  } else if (field == "inhibited_units") {
+    const UnitId unit = resolve_unit_argument(session.get_grid(), element);
+    set_unit_inhibit(unit, require_flag(), settings);
   } else if (field == "allows_large_relief") {
     patch[field][std::to_string(session.resolve_contingency(element))] = require_flag();
   } else if (field == "zone_priorities" || field == "zone_caps_mw") {
@@ -138,8 +143,10 @@ void set_settings(Session& session, const SetArguments& arguments) {
   if ((patch.contains("protected_feeders") &&
        settings.protected_feeders != current.settings.protected_feeders) ||
       (patch.contains("inhibited_feeders") &&
-       settings.inhibited_feeders != current.settings.inhibited_feeders)) {
-    throw InputError("a list of feeders is assigned both as a whole and by element");
+       settings.inhibited_feeders != current.settings.inhibited_feeders) ||
+      (patch.contains("inhibited_units") &&
+       settings.inhibited_units != current.settings.inhibited_units)) {
+    throw InputError("a list of feeders or units is assigned both as a whole and by element");
   }
   submit_settings(session, arguments.change, current,
                   apply_settings_change(session.get_grid(), settings, patch));

@@ -60,6 +60,9 @@ void print_status(Connection& connection, const Json& status) {
   table.add_row({"Telemetry per second", status.at("telemetry_received_per_s")});
   table.add_row({"Episode open", status.at("is_episode_open")});
   table.add_row({"Shed feeders", status.at("shed_feeder_count")});
+  if (status.value("tripped_unit_count", 0) > 0) {
+    table.add_row({"Tripped units", status.at("tripped_unit_count")});
+  }
   table.add_row({"Alarms", fmt::format("{} ({} critical, {} unacknowledged)",
                                        format_value(status.at("alarm_count")),
                                        format_value(status.at("critical_alarm_count")),

@@ -86,13 +86,21 @@ std::string describe_shortfall(const Json& row) {
          (insecurity == "none" || insecurity == "shortfall" ? "" : " (" + insecurity + ")");
 }
 
+/// Such as "30.0 on 12, 14".
+Json describe_units(const Json& row) {
+  const Json units = row.value("units", Json::array());
+  return units.empty() ? Json()
+                       : Json(fmt::format("{} on {}", format_decimal(row.at("unit_mw")),
+                                          format_value(units)));
+}
+
 void print_groups(const GridModel& grid, const Json& groups) {
   TextTable table({"GROUP", "CONTINGENCIES", "ASSURANCE", "PROTECTION", "ARMED MW", "SHORTFALL MW",
-                   "FEEDERS", "MW BY ZONE"});
+                   "FEEDERS", "UNIT MW", "MW BY ZONE"});
   for (const Json& row : groups) {
     table.add_row({row.at("name"), row.at("contingencies"), row.at("assurance"),
                    describe_protection(row), format_decimal(row.at("armed_mw")),
-                   describe_shortfall(row), row.at("feeder_count"),
+                   describe_shortfall(row), row.at("feeder_count"), describe_units(row),
                    summarize_zones(grid, row.at("zone_mw"))});
   }
   if (!groups.empty()) {
@@ -124,13 +132,13 @@ void print_matrix(const GridModel& grid, const Json& matrix) {
              format_value(matrix.at("alarmed_case_count")),
              format_value(matrix.at("max_verified_size")));
   TextTable table({"ID", "CONTINGENCY", "STATE", "PROTECTION", "FLOW MW", "REQUIRED MW", "ARMED MW",
-                   "SHORTFALL MW", "FEEDERS", "VERIFIED BY", "MW BY ZONE"});
+                   "SHORTFALL MW", "FEEDERS", "UNIT MW", "VERIFIED BY", "MW BY ZONE"});
   for (const Json& row : matrix.at("contingencies")) {
     table.add_row({row.at("contingency"), grid.contingencies.at(row.at("contingency")).name,
                    row.at("state"), describe_protection(row), format_decimal(row.at("flow_mw")),
                    format_decimal(row.at("required_mw")), format_decimal(row.at("armed_mw")),
-                   describe_shortfall(row), row.at("feeder_count"), describe_verification(row),
-                   summarize_zones(grid, row.at("zone_mw"))});
+                   describe_shortfall(row), row.at("feeder_count"), describe_units(row),
+                   describe_verification(row), summarize_zones(grid, row.at("zone_mw"))});
   }
   table.print();
   print_groups(grid, matrix.at("groups"));
@@ -161,6 +169,18 @@ void print_entry(const GridModel& grid, const Json& entry, bool is_summary) {
   if (const Json& unreachable = entry.at("unreachable_feeders"); !unreachable.empty()) {
     totals.add_row({"Unreachable",
                     fmt::format("{} of these feeders WOULD NOT OPEN in time", unreachable.size())});
+  }
+  for (const Json& unit : entry.value("units", Json::array())) {
+    const Json& unreachable = entry.at("unreachable_units");
+    totals.add_row(
+        {"Trip", fmt::format("{}: {} MW{}", format_value(unit.at("name")),
+                             format_decimal(unit.at("output_mw")),
+                             std::count(unreachable.begin(), unreachable.end(), unit.at("unit")) > 0
+                                 ? " (WOULD NOT TRIP)"
+                                 : "")});
+  }
+  if (entry.value("has_withheld_units", false)) {
+    totals.add_row({"Withheld", "units, for the frequency or for max_generation_trip_mw"});
   }
   totals.add_row(
       {"After the shed",
@@ -197,7 +217,8 @@ void print_entry(const GridModel& grid, const Json& entry, bool is_summary) {
     }
   }
   fmt::print("\n");
-  zones.print("The entry is empty.");
+  zones.print(entry.value("units", Json::array()).empty() ? "The entry is empty."
+                                                          : "The entry has no feeder.");
   if (!is_summary && !entry.at("zones").empty()) {
     fmt::print("\n");
     feeders.print();

@@ -176,6 +176,11 @@ void ElementIndex::end_row(bool is_branch, std::uint32_t element, CsvWriter& csv
 void ElementIndex::write_reference(bool is_branch, std::uint32_t element, CsvWriter& csv) const {
   const auto [from, to] = get_ends(is_branch, element);
   csv.add_text(grid_.substations[from].name).add_text(is_branch ? grid_.substations[to].name : "");
+  write_circuit(is_branch, element, csv);
+}
+
+void ElementIndex::write_circuit(bool is_branch, std::uint32_t element, CsvWriter& csv) const {
+  const auto [from, to] = get_ends(is_branch, element);
   if (const std::string& key = get_key(is_branch, element); !key.empty()) {
     csv.add_text(key.find('_') == std::string::npos ? "" : key.substr(key.rfind('_') + 1));
   } else {

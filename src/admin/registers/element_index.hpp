@@ -29,6 +29,8 @@ class ElementIndex {
   void end_row(bool is_branch, std::uint32_t element, CsvWriter& csv) const;
   /// Adds the cells from, to and circuit.
   void write_reference(bool is_branch, std::uint32_t element, CsvWriter& csv) const;
+  /// Adds only the cell circuit.
+  void write_circuit(bool is_branch, std::uint32_t element, CsvWriter& csv) const;
 
  private:
   using Elements = std::vector<std::uint32_t>;

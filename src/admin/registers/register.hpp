@@ -26,6 +26,8 @@ struct Register {
 const Register& get_feeder_register();
 const Register& get_contingency_register();
 const Register& get_priority_register();
+/// Its rows are generators, and those that are contracted replace GridModel::trippable_units.
+const Register& get_unit_register();
 /// It has no settings, and so neither resolve_rows nor apply_settings.
 const Register& get_group_register();
 /// Likewise. Its rows change only the ratings of the branches that they name.

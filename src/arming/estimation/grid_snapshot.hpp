@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "arming/reporting/arming_alarm.hpp"
@@ -26,7 +27,7 @@ struct PointState {
   /// For an untrusted unit: a high estimate, for which its loss is sized. For an open feeder: its
   /// load before the opening, if that is known.
   float max_mw = 0;
-  /// False for a feeder that counts as load although it may be open.
+  /// False for an actuator that no command can reach, or that counts as closed but may be open.
   bool is_sheddable = true;
   /// For a feeder: its substation has no valid position of it, so a command may not reach it.
   bool is_bay_silent = false;
@@ -34,7 +35,7 @@ struct PointState {
   std::optional<float> low_relay_mw;
   /// For a feeder that counts as load: it keeps its share of the zone's cap, since it may be open.
   bool may_be_shed = false;
-  /// For a feeder: its breaker has failed to open, so it is the last resort.
+  /// Its breaker has failed to open. A feeder is then the last resort, and a unit is not armed.
   bool has_failed_breaker = false;
 };
 
@@ -84,6 +85,8 @@ struct GridSnapshot {
   double reserved_surplus_mw = 0;
   /// What the previous table can still open within a zone's cap; in ascending order.
   std::vector<FeederId> capped_feeders;
+  /// The outputs of the units that the storm in progress has tripped. They count towards the cap.
+  std::map<UnitId, double> storm_units_mw;
 };
 
 /// The model's own state, with every feeder and every generating unit scaled by load_scale.

@@ -108,6 +108,9 @@ class TelemetryStore {
     equipment_states_.at(substation) = state;
   }
 
+  EquipmentState get_equipment_state(SubstationId substation) const {
+    return equipment_states_.at(substation);
+  }
   const GridModel& get_model() const { return *model_; }
   /// nullptr for an unknown point. PointRecord::substation is the only one that may report it,
   /// except for a contingency point, which the detectors at that substation report.

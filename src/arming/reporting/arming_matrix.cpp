@@ -8,7 +8,8 @@ ArmingMatrix compute_arming_matrix(const GridModel& grid, const ComputedTable& c
   const std::vector<double> zeros(grid.zones.size());
   ArmingMatrix matrix;
   for (ContingencyId contingency = 0; contingency < grid.contingencies.size(); ++contingency) {
-    ArmingMatrix::Row row{get_test_entry(computed.table, contingency), zeros};
+    ArmingMatrix::Row row{get_test_entry(computed.table, contingency), zeros,
+                          get_test_units(computed.table.common, contingency)};
     for (const FeederId feeder : row.feeders) {
       const ZoneId zone = grid.get_feeder_zone(feeder);
       const double load_mw = computed.details.feeder_kw.at(feeder) / 1000.0;

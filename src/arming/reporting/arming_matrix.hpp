@@ -11,6 +11,7 @@ struct ArmingMatrix {
     /// The entry as if the contingency were armed, in ascending order.
     std::vector<FeederId> feeders;
     std::vector<double> zone_mw;
+    UnitSet units;
   };
 
   /// By contingency.

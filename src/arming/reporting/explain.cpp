@@ -132,6 +132,10 @@ EntryExplanation explain_entry(const GridModel& model, const ComputedTable& comp
       })) {
     explanation.assurance = Assurance::alarmed;
   }
+  for (const UnitId unit : units) {
+    explanation.units_mw[unit] = computed.details.generator_mw.at(get_generator_index(unit));
+  }
+  explanation.has_withheld_units = has_withheld_units(computed.table.common, contingencies);
   explanation.max_loading_percent = security.max_loading_percent;
   explanation.min_frequency_hz = security.min_frequency_hz;
   explanation.max_frequency_hz = security.max_frequency_hz;

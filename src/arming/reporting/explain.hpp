@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "arming/reporting/table_details.hpp"
 #include "grid/grid_model.hpp"
 
@@ -61,6 +63,10 @@ struct EntryExplanation {
   /// What the entry leaves, and what would cure that.
   std::vector<BranchOverload> overloads;
   std::vector<GeneratorChange> generator_changes;
+  /// The units that the entry trips, with their outputs. load_mw is customer load only.
+  std::map<UnitId, double> units_mw;
+  /// Whether the storm budget or the cap on generation keeps a unit out of the entry.
+  bool has_withheld_units = false;
 };
 
 /// The contingencies are in detection order, and must be in the model. Takes a few milliseconds at

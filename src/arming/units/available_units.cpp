@@ -4,14 +4,13 @@
 #include <numeric>
 
 #include "arming/analysis/surplus_limit.hpp"
+#include "arming/units/unit_availability.hpp"
 #include "grid/trippable_units.hpp"
 #include "scheme/table/unit_rule.hpp"
 
 namespace ras {
 namespace {
 
-/// Below this output a unit is not worth a trip.
-constexpr double min_unit_output_mw = 0.1;
 /// The longest delay of an under-frequency stage, and what the second stage is kept clear by.
 constexpr Duration max_stage_delay = 400ms;
 constexpr double second_stage_margin_hz = 0.03;
@@ -58,18 +57,6 @@ double compute_max_single_mw(const GridModel& model, const FlowSolution& solutio
     }
   }
   return safe_mw;
-}
-
-bool is_unit_available(const GridModel& model, const GridSnapshot& snapshot,
-                       const Settings& settings, const PowerFlow& power_flow, UnitId id) {
-  const PointState& state = snapshot.generators[get_generator_index(id)];
-  const BusIndex bus = model.generators[get_generator_index(id)].bus;
-  return state.is_closed && state.is_trusted && !state.is_bay_silent && !state.has_failed_breaker &&
-         state.mw >= min_unit_output_mw &&
-         snapshot.substations[model.buses[bus].substation] == SubstationHealth::healthy &&
-         !model.substations[model.buses[bus].substation].is_ems_only &&
-         !std::ranges::binary_search(settings.inhibited_units, id) &&
-         power_flow.get_island(bus) == 0;
 }
 
 /// The nearest line comes first.
@@ -146,9 +133,8 @@ UnitTrips make_unit_trips(const GridModel& model, const GridSnapshot& snapshot,
          .shares = shares});
   }
   std::ranges::sort(units, {}, &AvailableUnit::id);
-  const UnitLimits limits{
-      static_cast<std::uint32_t>(1000 * model.max_generation_trip_mw.value_or(0)),
-      compute_max_single_mw(model, solution, balance.get_main_island())};
+  const UnitLimits limits{static_cast<std::uint32_t>(1000 * compute_free_cap_mw(model, snapshot)),
+                          compute_max_single_mw(model, solution, balance.get_main_island())};
   return {std::move(units), limits, count_sources(model, solution, balance)};
 }
 

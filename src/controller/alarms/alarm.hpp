@@ -48,6 +48,8 @@ inline constexpr std::string_view ems_lost = "ems_lost";
 inline constexpr std::string_view ems_degraded = "ems_degraded";
 inline constexpr std::string_view frequency_loop_shed = "frequency_loop_shed";
 inline constexpr std::string_view overload_unrelieved = "overload_unrelieved";
+inline constexpr std::string_view unit_not_tripped = "unit_not_tripped";
+inline constexpr std::string_view unit_tripped = "unit_tripped";
 /// The order gives the IEC 104 addresses: append only.
 inline constexpr std::array all = {
     no_quorum,           recovering,         peer_lost,          disk_failure,
@@ -59,7 +61,7 @@ inline constexpr std::array all = {
     underfrequency_shed, model_outdated,     meter_imbalance,    computation_failed,
     default_outdated,    history_full,       upgrade_pending,    release_outdated,
     breaker_defective,   ems_lost,           ems_degraded,       frequency_loop_shed,
-    overload_unrelieved};
+    overload_unrelieved, unit_not_tripped,   unit_tripped};
 }  // namespace alarm_names
 
 struct Alarm {

@@ -12,7 +12,8 @@ AlarmSeverity get_alarm_severity(const Alarm& alarm) {
       {"base_overload", "breaker_failed", "detection_lost", "detector_site_lost", "entry_insecure",
        "import_limit_exceeded", "event_path_lost", "ac_insecure", "command_failed",
        "relief_withheld", "shed_incomplete", "shortfall", "underfrequency_shed",
-       "node_overfrequency_reclose", "ems_lost", "frequency_loop_shed", "overload_unrelieved"});
+       "node_overfrequency_reclose", "ems_lost", "frequency_loop_shed", "overload_unrelieved",
+       "unit_not_tripped"});
   constexpr auto minor_names = std::to_array<std::string_view>(
       {"history_full", "insecure_combination", "node_signal_disagreement", "recovering",
        "topology_change", "upgrade_pending"});

@@ -28,6 +28,9 @@ ArmedLoad compute_armed_load(const GridModel& model, const ComputedTable& comput
       continue;
     }
     load.is_armed[id] = true;
+    for (const UnitId unit : matrix.rows[id].units) {
+      load.units[unit] = computed.details.generator_mw.at(get_generator_index(unit));
+    }
     for (const FeederId feeder : matrix.rows[id].feeders) {
       if (!is_counted[feeder]) {
         is_counted[feeder] = true;

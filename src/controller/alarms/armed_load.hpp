@@ -13,6 +13,8 @@ struct ArmedLoad {
   std::vector<bool> is_armed;
   /// By zone: the load of the feeders that some armed contingency selects.
   std::vector<double> zone_mw;
+  /// The units that some armed contingency trips.
+  UnitOutputs units;
 };
 
 /// The contingencies that are out of service or whose detection is lost, in ascending order.

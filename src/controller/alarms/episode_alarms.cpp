@@ -3,10 +3,12 @@
 #include "arming/local_default/default_entry.hpp"
 #include "arming/reporting/explain.hpp"
 #include "controller/alarms/alarm_conditions.hpp"
+#include "controller/alarms/unit_alarms.hpp"
 #include "controller/estimation/state_estimator.hpp"
 #include "controller/state/feeder_set.hpp"
 #include "controller/state/model_history.hpp"
 #include "controller/state/prefix_entry.hpp"
+#include "controller/state/statements.hpp"
 #include "controller/tracking/loop_action_summary.hpp"
 #include "scheme/protocol/episode_entry.hpp"
 #include "scheme/protocol/timing.hpp"
@@ -36,6 +38,23 @@ std::vector<FeederId> list_missing_targets(const ControllerContext& context,
   return missing;
 }
 
+/// The commanded units that are not known to be open, without the failed ones whose relief is
+/// given.
+UnitSet list_missing_units(std::span<const EventPointer> episode, const EpisodeSummary& summary) {
+  const bool is_relieved = std::ranges::all_of(episode, [&](const EventPointer& event) {
+    return event->is_unit_relief_sufficient ||
+           (event != episode.back() && !episode.back()->excluded_units.empty());
+  });
+  UnitSet units = unite_units(list_unit_ids(episode.back()->entry.units), summary.makeup_units);
+  std::erase_if(units, [&](UnitId unit) {
+    return summary.tripped_units.contains(unit) ||
+           (is_relieved && std::ranges::binary_search(summary.excluded_units, unit)) ||
+           std::ranges::any_of(
+               episode, [&](const EventPointer& event) { return is_target_open(*event, unit); });
+  });
+  return units;
+}
+
 /// Whether the episode overlaps the previous one, and changes the version without covering any more
 /// events. The previous one's table has then expired between them.
 bool is_forced_version_change(std::span<const EventPointer> previous, const StoredEvent& first) {
@@ -61,7 +80,8 @@ std::vector<Alarm> review_episode(const ControllerContext& context,
   const std::string subject = to_string(summary.events.front().id);
   std::vector<Alarm> alarms;
   std::set<Version> versions;
-  std::set<FeederId> failed(summary.failed_replacements.begin(), summary.failed_replacements.end());
+  std::set<ActuatorId> failed(summary.failed_replacements.begin(),
+                              summary.failed_replacements.end());
   bool has_default_makeup = false;
   for (const EventPointer& event : episode) {
     if (!event->entry.is_known) {
@@ -71,6 +91,12 @@ std::vector<Alarm> review_episode(const ControllerContext& context,
     if (event->is_unverified) {
       add_alarm(alarms, alarm_names::unknown_event, to_string(event->record.id),
                 "it was stored on the report of one substation");
+    }
+    for (const StoredTrip& stored : event->unit_trips) {
+      versions.insert({stored.trip.version, summary.table.version});
+      if (!summary.tripped_units.contains(stored.trip.actuator.get_unit())) {
+        failed.insert(stored.trip.actuator);
+      }
     }
     for (const StoredTrip& stored : event->trips) {
       if (stored.trip.version != default_version) {
@@ -94,10 +120,15 @@ std::vector<Alarm> review_episode(const ControllerContext& context,
   std::ranges::copy(context.estimator.breakers.find_false_contacts(summary.excluded_feeders),
                     std::inserter(failed, failed.end()));
   if (!failed.empty()) {
-    const auto feeders =
-        make_elements(ElementKind::feeder, std::vector(failed.begin(), failed.end()));
+    std::vector<ElementId> elements(failed.size());
+    std::ranges::transform(failed, elements.begin(), to_actuator_element);
     add_alarm(alarms, alarm_names::breaker_failed, subject,
-              list_first_names(context.model, feeders), feeders);
+              list_first_names(context.model, elements), elements);
+  }
+  if (const UnitSet missing_units = list_missing_units(episode, summary); !missing_units.empty()) {
+    add_untripped_unit_alarm(context.model, summary.events.front().id,
+                             sum_outputs_mw(summary.tripped_units),
+                             sum_outputs_mw(episode.back()->entry.units), missing_units, alarms);
   }
   const PrefixEntry& entry = summary.prefix_entries.back();
   const bool has_amount = summary.tripped_mw >= min_shed_fraction * entry.load_mw;
@@ -123,10 +154,9 @@ std::vector<Alarm> review_entry(const GridModel& model, const TablePointer& tabl
   if (table == nullptr || !entry.is_known) {
     return alarms;
   }
-  std::vector<ContingencyId> contingencies;
-  list_contingencies(summary.events, contingencies);
+  std::vector<ContingencyId> contingencies = list_uncommanded_contingencies(summary.events);
   for (const CarriedEvent& carried : summary.carried_events) {
-    if (!carried.remaining_kw) {
+    if (!carried.remaining_kw && !carried.commanded_by) {
       contingencies.push_back(carried.id.contingency);
     }
   }
@@ -140,7 +170,12 @@ std::vector<Alarm> review_entry(const GridModel& model, const TablePointer& tabl
     std::ranges::transform(contingencies, losses.begin(), [](auto id) { return DefaultLoss{id}; });
     feeders = get_default_entry(*computed.local_default, losses, computed.details.feeder_kw);
   }
-  const EntrySecurity security = assess_entry(model, computed.details, contingencies, feeders);
+  UnitSet units = list_unit_ids(entry.units);
+  for (const CarriedEvent& carried : summary.carried_events) {
+    units = unite_units(units, carried.units);
+  }
+  const EntrySecurity security =
+      assess_entry(model, computed.details, contingencies, feeders, units);
   if (!security.is_secure()) {
     const auto elements = make_elements(ElementKind::contingency, contingencies);
     add_alarm(

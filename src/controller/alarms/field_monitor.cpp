@@ -118,7 +118,7 @@ void FieldMonitor::propose_health_changes(TimePoint now) const {
     return;
   }
   RecordBreakerHealth changes = context_.estimator.openings.find_health_changes(now);
-  if (!changes.failed_at.empty() || !changes.cleared_at.empty()) {
+  if (!changes.is_empty()) {
     context_.outbox.proposals.emplace_back(std::move(changes));
   }
 }

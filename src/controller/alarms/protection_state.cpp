@@ -42,9 +42,18 @@ Protection assess_targets(const GridModel& model, const FieldHealth& field,
   return protection;
 }
 
+/// Nothing replaces a unit at a degraded substation, since the local default trips none.
+bool is_unit_unreachable(const GridModel& model, const FieldHealth& field,
+                         std::span<const std::uint32_t> sites, UnitId unit) {
+  const NodeHealth& node = field.substations.at(get_actuator_substation(model, unit));
+  return node.is_silent || node.has_alarm(FieldAlarm::degraded) || has_lost_any_site(node, sites) ||
+         field.breaker_failures.contains(unit);
+}
+
 Protection assess_contingency(const GridModel& model, const ControllerView& view,
                               const ComputedTable& computed, ContingencyId contingency,
-                              std::span<const FeederId> targets) {
+                              const ArmingMatrix::Row& row) {
+  const std::vector<FeederId>& targets = row.feeders;
   if (is_out_of_service(model, computed, contingency)) {
     return {ProtectionState::out_of_service,
             model.contingencies[contingency].is_retired ? "it is retired" : ""};
@@ -75,6 +84,13 @@ Protection assess_contingency(const GridModel& model, const ControllerView& view
       return {ProtectionState::unprotected,
               fmt::format("the breaker of its target {} has failed", model.feeders[feeder].name)};
     }
+  }
+  if (const UnitSet units =
+          list_unreachable_units(model, *view.field, {&contingency, 1}, row.units);
+      !units.empty()) {
+    return {ProtectionState::unprotected,
+            fmt::format("its target {} would not trip",
+                        get_element_name(model, to_actuator_element(units.front())))};
   }
   if (is_alarmed(computed.details, {&contingency, 1})) {
     return {ProtectionState::unprotected, insecure_entry_reason};
@@ -143,13 +159,24 @@ std::vector<FeederId> list_unreachable_targets(const GridModel& model, const Fie
   return unreachable;
 }
 
+UnitSet list_unreachable_units(const GridModel& model, const FieldHealth& field,
+                               std::span<const ContingencyId> contingencies, UnitSet units) {
+  std::erase_if(units, [&](UnitId unit) {
+    return std::ranges::none_of(contingencies, [&](ContingencyId id) {
+      return is_unit_unreachable(model, field, list_contingency_sites(model.contingencies[id]),
+                                 unit);
+    });
+  });
+  return units;
+}
+
 std::vector<Protection> assess_protection(const GridModel& model, const ControllerView& view,
                                           const ComputedTable& computed,
                                           const ArmingMatrix& matrix) {
   std::vector<Protection> protections;
   protections.reserve(matrix.rows.size());
   for (ContingencyId id = 0; id < matrix.rows.size(); ++id) {
-    protections.push_back(assess_contingency(model, view, computed, id, matrix.rows[id].feeders));
+    protections.push_back(assess_contingency(model, view, computed, id, matrix.rows[id]));
   }
   return protections;
 }
@@ -217,8 +244,8 @@ void add_defective_breaker_alarm(const GridModel& model, const ReplicatedState& 
     return;
   }
   std::vector<ElementId> elements;
-  for (const auto& [feeder, failed_at] : failures) {
-    elements.push_back({ElementKind::feeder, feeder});
+  for (const auto& [actuator, failed_at] : failures) {
+    elements.push_back(to_actuator_element(actuator));
   }
   std::string detail = list_first_names(model, elements);
   const auto computed = state.get_decoded_tables().get_table(*table);

@@ -36,6 +36,10 @@ std::vector<FeederId> list_unreachable_targets(const GridModel& model, const Fie
                                                std::span<const ContingencyId> contingencies,
                                                std::span<const FeederId> targets);
 
+/// The same for units, and those at a degraded substation.
+UnitSet list_unreachable_units(const GridModel& model, const FieldHealth& field,
+                               std::span<const ContingencyId> contingencies, UnitSet units);
+
 /// By contingency. matrix is that of computed.
 std::vector<Protection> assess_protection(const GridModel& model, const ControllerView& view,
                                           const ComputedTable& computed,

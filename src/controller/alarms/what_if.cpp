@@ -33,18 +33,26 @@ WhatIf evaluate_what_if(const GridModel& model, const ComputedTable& computed,
   EntryExplanation& explanation = result.explanation = explain_entry(model, effective, losses);
 
   const std::vector<FeederId> entry = get_entry(effective.table, losses);
+  UnitSet units = list_unit_ids(explanation.units_mw);
   if (field != nullptr) {
+    result.unreachable_units = list_unreachable_units(model, *field, detected_losses, units);
     result.unreachable_feeders = list_unreachable_targets(model, *field, detected_losses, entry);
   }
-  if (!result.unreachable_feeders.empty()) {
-    const EntrySecurity security = assess_entry(
-        model, computed.details, losses, subtract_feeders(entry, result.unreachable_feeders));
+  const bool has_unreachable_target =
+      !result.unreachable_feeders.empty() || !result.unreachable_units.empty();
+  if (has_unreachable_target) {
+    std::erase_if(units, [&](UnitId unit) {
+      return std::ranges::binary_search(result.unreachable_units, unit);
+    });
+    const EntrySecurity security =
+        assess_entry(model, computed.details, losses,
+                     subtract_feeders(entry, result.unreachable_feeders), units);
     explanation.is_secure &= security.is_secure();
     explanation.max_loading_percent = security.max_loading_percent;
     explanation.min_frequency_hz = security.min_frequency_hz;
     explanation.max_frequency_hz = security.max_frequency_hz;
   }
-  if (may_miss_loss || !result.unreachable_feeders.empty()) {
+  if (may_miss_loss || has_unreachable_target) {
     explanation.assurance = Assurance::alarmed;
     explanation.verified_by = get_vouching_model(computed.details, losses, Assurance::alarmed);
   }

@@ -7,13 +7,14 @@ namespace ras {
 
 /// What the loss of a set of elements would do, given a table and the health of the field.
 struct WhatIf {
-  /// Its security and frequencies are those with unreachable_feeders closed.
+  /// Its security and frequencies are those with the unreachable targets closed.
   EntryExplanation explanation;
   /// The members that shed nothing.
   std::vector<ContingencyId> undetectable_contingencies;
   std::vector<ContingencyId> out_of_service_contingencies;
-  /// The feeders of the entry that would not open within the deadline.
+  /// The targets of the entry that would not open within the deadline.
   std::vector<FeederId> unreachable_feeders;
+  UnitSet unreachable_units;
 };
 
 /// The contingencies are in detection order. field is null for a past table: every node then counts

@@ -30,11 +30,8 @@ std::string format_archive(const ExpiredRecords& records, const History& history
     text += '\n';
   };
   const auto add_trip = [&](const StoredTrip& stored) {
-    Json document = convert_trip(stored);
-    document["feeder_name"] =
-        get_feeder_names(history, stored.trip.actuator.get_feeder(), stored.trip.commanded_at)
-            .feeder;
-    add_line("trip", std::move(document));
+    add_line(stored.trip.actuator.is_unit() ? "unit_trip" : "trip",
+             convert_named_trip(history, stored));
   };
   const ControllerView view = make_event_view(records.events, history);
   for (const EventPointer& event : records.events) {
@@ -43,6 +40,7 @@ std::string format_archive(const ExpiredRecords& records, const History& history
     add_line("event", std::move(document));
     if (!event->record.id.is_test) {
       std::ranges::for_each(event->trips, add_trip);
+      std::ranges::for_each(event->unit_trips, add_trip);
     }
   }
   for (const auto& episode : view.history->get_episodes()) {

@@ -23,12 +23,6 @@ Json convert_delay(const EventSummary& event, std::optional<TimePoint> time) {
   return time ? Json(to_milliseconds(*time - event.record.detected_at)) : Json();
 }
 
-/// A functional test operates no breaker: a target that would have tripped is confirmed.
-std::string_view get_target_status_name(const EventSummary& event, TargetStatus status) {
-  return event.record.id.is_test && status == TargetStatus::tripped ? "confirmed"
-                                                                    : get_status_name(status);
-}
-
 /// The version that selected the event's entry, which can differ from the one that it pinned.
 std::optional<Version> find_used_version(const EventSummary& event) {
   return event.is_acknowledged ? std::optional(event.entry.table.version) : std::nullopt;
@@ -42,6 +36,38 @@ void add_version(std::optional<Version> version, CsvWriter& csv) {
   }
 }
 
+Json convert_targets(const History& history, const EventSummary& event,
+                     std::span<const TargetTimeline> targets) {
+  Json items = Json::array();
+  for (const TargetTimeline& target : targets) {
+    Json& item = items.emplace_back();
+    const std::string kind(to_string(target.actuator.kind));
+    const ActuatorNames names =
+        get_actuator_names(history, target.actuator, event.record.detected_at);
+    item[kind] = target.actuator.index;
+    item[kind + "_name"] = names.actuator;
+    item["substation_name"] = names.substation;
+    item["zone_name"] = names.zone;
+    item["status"] = get_status_name(event.record.id, target.status);
+    item["is_in_entry"] = target.is_in_entry;
+    item["command_delay_ms"] = convert_delay(event, find_command_time(target));
+    item["report_delay_ms"] = convert_delay(event, target.reported_at);
+    item["trip"] = target.trip && !event.record.id.is_test ? convert_trip(*target.trip) : Json();
+  }
+  return items;
+}
+
+/// 0 for a functional test. confirmed_mw is what the history may still lack.
+double sum_tripped_mw(const EventSummary& event, std::span<const TargetTimeline> targets,
+                      double confirmed_mw) {
+  double tripped_mw = 0;
+  for (const TargetTimeline& target : targets) {
+    tripped_mw +=
+        target.trip && target.status == TargetStatus::tripped ? target.trip->trip.load_mw : 0;
+  }
+  return event.record.id.is_test ? 0 : round_mw(std::max(tripped_mw, confirmed_mw));
+}
+
 struct SequenceRow {
   std::optional<TimePoint> time;
   const EventSummary* event = nullptr;
@@ -49,7 +75,7 @@ struct SequenceRow {
   const TargetTimeline* target = nullptr;
 };
 
-void write_row(const History& history, const SequenceRow& row, CsvWriter& csv) {
+void write_cells(const History& history, const SequenceRow& row, CsvWriter& csv) {
   const EventRecord& record = row.event->record;
   if (row.time) {
     csv.add_text(format_utc_time(*row.time))
@@ -67,32 +93,53 @@ void write_row(const History& history, const SequenceRow& row, CsvWriter& csv) {
     csv.add_text(get_contingency_name(history, record.id.contingency, record.detected_at));
     csv.add_text("").add_text("").add_text("");
     add_version(find_used_version(*row.event), csv);
-    csv.add_text("").end_row();
+    csv.add_text("");
     return;
   }
-  const FeederId feeder = row.target->feeder;
-  csv.add_text(get_target_status_name(*row.event, row.target->status)).add_number(feeder);
-  const FeederNames names = get_feeder_names(history, feeder, record.detected_at);
-  csv.add_text(names.feeder).add_text(names.substation).add_text(names.zone);
-  if (const auto& stored = row.target->trip; stored && record.id.is_test) {
-    csv.add_text("test").add_number(static_cast<double>(stored->trip.version)).add_text("");
-  } else if (stored) {
-    csv.add_text(to_string(stored->trip.cause));
-    add_version(stored->trip.event ? std::optional(stored->trip.version) : std::nullopt, csv);
-    csv.add_number(round_mw(stored->trip.load_mw));
-  } else {
-    csv.add_text("").add_text("").add_text("");
+  const ActuatorId actuator = row.target->actuator;
+  const auto& stored = row.target->trip;
+  // The feeder's two columns are empty for a unit, so that load_mw sums to the customer load.
+  const auto add_feeder_cell = [&](std::optional<double> value) {
+    if (value && actuator.is_feeder()) {
+      csv.add_number(*value);
+    } else {
+      csv.add_text("");
+    }
+  };
+  csv.add_text(get_status_name(record.id, row.target->status));
+  add_feeder_cell(actuator.index);
+  const ActuatorNames names = get_actuator_names(history, actuator, record.detected_at);
+  csv.add_text(names.actuator).add_text(names.substation).add_text(names.zone);
+  csv.add_text(!stored ? "" : record.id.is_test ? "test" : to_string(stored->trip.cause));
+  add_version(stored && stored->trip.event ? std::optional(stored->trip.version) : std::nullopt,
+              csv);
+  const auto power_mw =
+      stored && !record.id.is_test ? std::optional(round_mw(stored->trip.load_mw)) : std::nullopt;
+  add_feeder_cell(power_mw);
+}
+
+void write_unit_cells(const SequenceRow& row, CsvWriter& csv) {
+  if (row.target == nullptr || !row.target->actuator.is_unit()) {
+    csv.add_text("").add_text("");
+    return;
   }
-  csv.end_row();
+  csv.add_number(row.target->actuator.index);
+  if (row.target->trip && !row.event->record.id.is_test) {
+    csv.add_number(round_mw(row.target->trip->trip.load_mw));
+  } else {
+    csv.add_text("");
+  }
 }
 
 }  // namespace
 
 std::optional<Duration> find_event_latency(const EventSummary& event) {
   std::optional<TimePoint> last_time;
-  for (const TargetTimeline& target : event.targets) {
-    if (target.is_in_entry) {
-      last_time = std::max(last_time, find_command_time(target));
+  for (const auto* const targets : {&event.targets, &event.unit_targets}) {
+    for (const TargetTimeline& target : *targets) {
+      if (target.is_in_entry) {
+        last_time = std::max(last_time, find_command_time(target));
+      }
     }
   }
   return last_time ? std::optional(*last_time - event.record.detected_at) : std::nullopt;
@@ -100,18 +147,16 @@ std::optional<Duration> find_event_latency(const EventSummary& event) {
 
 Json convert_event_totals(const History& history, const EventSummary& event) {
   std::array<std::uint32_t, target_status_names.size()> status_counts{};
-  double tripped_mw = 0;
-  for (const TargetTimeline& target : event.targets) {
-    ++status_counts.at(static_cast<std::size_t>(target.status));
-    if (target.trip && target.status == TargetStatus::tripped) {
-      tripped_mw += target.trip->trip.load_mw;
+  for (const auto* const targets : {&event.targets, &event.unit_targets}) {
+    for (const TargetTimeline& target : *targets) {
+      ++status_counts.at(static_cast<std::size_t>(target.status));
     }
   }
   Json counts = convert_counts(target_status_names, status_counts);
   if (event.record.id.is_test) {
     counts["confirmed"] = std::exchange(counts["tripped"], 0);
   }
-  tripped_mw = event.record.id.is_test ? 0 : std::max(tripped_mw, event.confirmed_mw);
+
   const auto latency = find_event_latency(event);
   Json document = convert_event_record(event.record);
   document.update(
@@ -122,11 +167,14 @@ Json convert_event_totals(const History& history, const EventSummary& event) {
        {"version", convert_optional(find_used_version(event))},
        {"is_version_stated", event.is_version_stated},
        {"entry_mw", event.is_acknowledged ? Json(round_mw(event.entry.load_mw)) : Json()},
-       {"tripped_mw", round_mw(tripped_mw)},
+       {"tripped_mw", sum_tripped_mw(event, event.targets, event.confirmed_mw)},
+       {"entry_unit_mw",
+        event.is_acknowledged ? Json(round_mw(sum_outputs_mw(event.entry.units))) : Json()},
+       {"tripped_unit_mw", sum_tripped_mw(event, event.unit_targets, event.confirmed_unit_mw)},
        {"withheld_mw", round_mw(event.entry.withheld_mw)},
        {"deferred_mw", round_mw(event.deferred_mw)},
        {"added_entry_mw", event.is_acknowledged ? Json(round_mw(event.added_entry_mw)) : Json()},
-       {"target_count", event.targets.size()},
+       {"target_count", event.targets.size() + event.unit_targets.size()},
        {"status_counts", std::move(counts)},
        {"latency_ms", latency ? Json(to_milliseconds(*latency)) : Json()}});
   return document;
@@ -135,20 +183,8 @@ Json convert_event_totals(const History& history, const EventSummary& event) {
 Json convert_event(const History& history, const EventSummary& event) {
   Json document = convert_event_totals(history, event);
   document.update(convert_statements(history.find_event(event.record.id).get()));
-  Json& targets = document["targets"] = Json::array();
-  for (const TargetTimeline& target : event.targets) {
-    Json& item = targets.emplace_back();
-    item["feeder"] = target.feeder;
-    const FeederNames names = get_feeder_names(history, target.feeder, event.record.detected_at);
-    item["feeder_name"] = names.feeder;
-    item["substation_name"] = names.substation;
-    item["zone_name"] = names.zone;
-    item["status"] = get_target_status_name(event, target.status);
-    item["is_in_entry"] = target.is_in_entry;
-    item["command_delay_ms"] = convert_delay(event, find_command_time(target));
-    item["report_delay_ms"] = convert_delay(event, target.reported_at);
-    item["trip"] = target.trip && !event.record.id.is_test ? convert_trip(*target.trip) : Json();
-  }
+  document["targets"] = convert_targets(history, event, event.targets);
+  document["unit_targets"] = convert_targets(history, event, event.unit_targets);
   return document;
 }
 
@@ -163,6 +199,8 @@ Json convert_episode(const EpisodeSummary& episode) {
     document["event_remaining_kw"].push_back(convert_power(event.remaining_kw));
     document["event_witness_kw"].push_back(convert_power(event.witness_kw));
     document["event_manual_shed_kw"].push_back(event.manual_shed_kw);
+    document["event_commanded_by"].push_back(
+        event.commanded_by ? Json(to_string(*event.commanded_by)) : Json());
     document["event_ids"].push_back(to_string(event.id));
     document["prefix_feeders"].emplace_back(entry);
     document["prefix_versions"].push_back(version);
@@ -189,6 +227,13 @@ Json convert_episode(const EpisodeSummary& episode) {
   document["tripped_mw"] = round_mw(episode.tripped_mw);
   document["excluded_feeders"] = episode.excluded_feeders;
   document["makeup_feeders"] = episode.makeup_feeders;
+  const UnitOutputs& entry_units = episode.prefix_entries.back().units;
+  document["entry_units"] = list_unit_ids(entry_units);
+  document["entry_unit_mw"] = round_mw(sum_outputs_mw(entry_units));
+  document["tripped_units"] = list_unit_ids(episode.tripped_units);
+  document["tripped_unit_mw"] = round_mw(sum_outputs_mw(episode.tripped_units));
+  document["excluded_units"] = episode.excluded_units;
+  document["makeup_units"] = episode.makeup_units;
   return document;
 }
 
@@ -234,15 +279,16 @@ std::string format_sequence_of_events(const History& history,
   std::vector<SequenceRow> rows;
   for (const EventSummary& event : events) {
     rows.push_back({event.record.detected_at, &event, nullptr});
-    for (const TargetTimeline& target : event.targets) {
-      rows.push_back({find_command_time(target), &event, &target});
+    for (const auto* const targets : {&event.targets, &event.unit_targets}) {
+      for (const TargetTimeline& target : *targets) {
+        rows.push_back({find_command_time(target), &event, &target});
+      }
     }
   }
   std::vector<TargetTimeline> accompanying;
   if (const auto episode = history.find_episode(events.front().record.id); !episode.empty()) {
     for (const TripRecord& trip : list_accompanying_trips(history, episode)) {
-      accompanying.push_back(
-          {trip.actuator.get_feeder(), TargetStatus::tripped, false, StoredTrip{trip}});
+      accompanying.push_back({trip.actuator, TargetStatus::tripped, false, StoredTrip{trip}});
     }
   }
   const EventSummary& first_event = *std::ranges::min_element(
@@ -252,10 +298,21 @@ std::string format_sequence_of_events(const History& history,
   }
   std::ranges::stable_sort(rows, {},
                            [](const SequenceRow& row) { return row.time.value_or(no_deadline); });
-  CsvWriter csv({"time_utc", "delay_ms", "event", "status", "feeder", "name", "substation", "zone",
-                 "cause", "version", "load_mw"});
+  std::vector<std::string_view> headers = {"time_utc", "delay_ms", "event",      "status",
+                                           "feeder",   "name",     "substation", "zone",
+                                           "cause",    "version",  "load_mw"};
+  const bool has_units = std::ranges::any_of(
+      events, [](const EventSummary& event) { return !event.unit_targets.empty(); });
+  if (has_units) {
+    headers.insert(headers.end(), {"unit", "output_mw"});
+  }
+  CsvWriter csv(headers);
   for (const SequenceRow& row : rows) {
-    write_row(history, row, csv);
+    write_cells(history, row, csv);
+    if (has_units) {
+      write_unit_cells(row, csv);
+    }
+    csv.end_row();
   }
   return csv.get_text();
 }

@@ -5,7 +5,7 @@
 
 namespace ras::api {
 
-/// From the detection to the last confirmed command of the entry's feeders.
+/// From the detection to the last confirmed command of the entry's targets.
 std::optional<Duration> find_event_latency(const EventSummary& event);
 
 /// The counts, MW and latency of an event, without its targets.

@@ -40,6 +40,40 @@ EventSummary get_requested_event(const Request& request) {
   return std::move(*summary);
 }
 
+/// The query can name one of the actuator_count actuators of the kind.
+Reply make_trip_page(const Request& request, ActuatorKind kind, std::size_t actuator_count) {
+  const History& history = request.get_history();
+  const auto index =
+      request.find_query_integer(std::string(to_string(kind)), 0, actuator_count - 1);
+  Paginator<StoredTrip> paginator(request);
+  std::set<SortKey> list_keys;
+  const auto add_trip = [&](const StoredTrip& stored) {
+    const TripRecord& trip = stored.trip;
+    if (trip.actuator.kind == kind && (!index || trip.actuator.index == *index)) {
+      const std::uint64_t contingency = trip.event ? trip.event->contingency + 1 : 0;
+      SortKey key =
+          make_sort_key(trip.commanded_at, (contingency << 32 | trip.actuator.index) << 1);
+      // A slow breaker has a record of each outcome, with one time. The later one is listed first.
+      key.identity += list_keys.insert(key).second ? 0 : 1;
+      paginator.add_item(key, stored);
+    }
+  };
+  for (const EventPointer& event : history.events) {
+    if (!event->record.id.is_test) {
+      std::ranges::for_each(kind == ActuatorKind::unit ? event->unit_trips : event->trips,
+                            add_trip);
+      list_keys.clear();
+    }
+  }
+  std::vector<StoredTrip> other_trips;
+  for (const TripRecord& trip : *history.other_trips) {
+    other_trips.push_back({trip});
+  }
+  std::ranges::for_each(other_trips, add_trip);
+  return paginator.make_page(
+      [&](const StoredTrip& stored) { return convert_named_trip(history, stored); });
+}
+
 }  // namespace
 
 Reply list_episodes(Context& /*context*/, const Request& request) {
@@ -126,39 +160,11 @@ Reply list_uncommanded_openings(Context& context, const Request& request) {
 }
 
 Reply list_trips(Context& context, const Request& request) {
-  const History& history = request.get_history();
-  const auto feeder = request.find_query_integer("feeder", 0, context.grid.feeders.size() - 1);
-  Paginator<StoredTrip> paginator(request);
-  std::set<SortKey> list_keys;
-  const auto add_trip = [&](const StoredTrip& stored) {
-    const TripRecord& trip = stored.trip;
-    if (!feeder || trip.actuator.get_feeder() == *feeder) {
-      const std::uint64_t contingency = trip.event ? trip.event->contingency + 1 : 0;
-      SortKey key =
-          make_sort_key(trip.commanded_at, (contingency << 32 | trip.actuator.get_feeder()) << 1);
-      // A slow breaker has a record of each outcome, with one time. The later one is listed first.
-      key.identity += list_keys.insert(key).second ? 0 : 1;
-      paginator.add_item(key, stored);
-    }
-  };
-  for (const EventPointer& event : history.events) {
-    if (!event->record.id.is_test) {
-      std::ranges::for_each(event->trips, add_trip);
-      list_keys.clear();
-    }
-  }
-  std::vector<StoredTrip> other_trips;
-  for (const TripRecord& trip : *history.other_trips) {
-    other_trips.push_back({trip});
-  }
-  std::ranges::for_each(other_trips, add_trip);
-  return paginator.make_page([&](const StoredTrip& stored) {
-    Json document = convert_trip(stored);
-    document["feeder_name"] =
-        get_feeder_names(history, stored.trip.actuator.get_feeder(), stored.trip.commanded_at)
-            .feeder;
-    return document;
-  });
+  return make_trip_page(request, ActuatorKind::feeder, context.grid.feeders.size());
+}
+
+Reply list_unit_trips(Context& context, const Request& request) {
+  return make_trip_page(request, ActuatorKind::unit, context.grid.generators.size());
 }
 
 }  // namespace ras::api

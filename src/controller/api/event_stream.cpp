@@ -32,17 +32,27 @@ std::string format_batch(const std::vector<Item>& items, const auto& append_memb
   return data + "]";
 }
 
+/// Appends the value of the member feeder, and for a unit the member unit.
+void append_actuator(ActuatorId actuator, std::string& data) {
+  data.append(actuator.is_unit() ? R"(null,"unit":)" : "").append(std::to_string(actuator.index));
+}
+
 FormattedEvent format_content(const GridModel& /*grid*/, const ReportBatch& batch) {
   return {"report", format_batch(batch.reports, [](const TargetReport& report, std::string& data) {
-            data.append(std::to_string(report.feeder)).append(R"(,"status":")");
-            data.append(get_status_name(report.status)).append("\"}");
+            append_actuator(report.actuator, data);
+            data.append(R"(,"status":")")
+                .append(get_status_name(report.event, report.status))
+                .append("\"}");
           })};
 }
 
 FormattedEvent format_content(const GridModel& /*grid*/, const AcknowledgementBatch& batch) {
   return {"acknowledgement",
           format_batch(batch.items, [](const AcknowledgedItem& item, std::string& data) {
-            data.append(item.feeder ? std::to_string(*item.feeder) : "null").append("}");
+            if (item.actuator) {
+              append_actuator(*item.actuator, data);
+            }
+            data.append(item.actuator ? "}" : "null}");
           })};
 }
 

@@ -46,6 +46,22 @@ FeederNames get_feeder_names(const History& history, FeederId feeder, TimePoint 
   return ras::get_feeder_names(*sources.grid, feeder);
 }
 
+ActuatorNames get_actuator_names(const History& history, ActuatorId actuator, TimePoint time) {
+  if (actuator.is_feeder()) {
+    const FeederNames names = get_feeder_names(history, actuator.get_feeder(), time);
+    return {names.feeder, names.substation, names.zone};
+  }
+  const GridModel* grid = history.models.front()->grid.get();
+  for (const ModelPointer& model : history.models) {
+    if (model->attribution.time <= time || actuator.index >= grid->generators.size()) {
+      grid = model->grid.get();
+    }
+  }
+  const Substation& substation = grid->substations[get_actuator_substation(*grid, actuator)];
+  return {get_element_name(*grid, to_actuator_element(actuator)), substation.name,
+          grid->zones[substation.zone].name};
+}
+
 std::string get_contingency_name(const History& history, ContingencyId contingency,
                                  TimePoint time) {
   const NameSources sources =

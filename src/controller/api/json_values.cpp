@@ -27,7 +27,8 @@ Json convert_event_record(const EventRecord& record) {
           {"remaining_mw", convert_to_mw(record.remaining_kw)},
           {"detected_at_us", to_microseconds(record.detected_at)},
           {"pinned_version", record.table.version},
-          {"hold_ms", to_milliseconds(record.hold)}};
+          {"hold_ms", to_milliseconds(record.hold)},
+          {"commanded_by", record.commanded_by ? Json(to_string(*record.commanded_by)) : Json()}};
 }
 
 Json convert_version(const VersionCommitted& version) {
@@ -46,6 +47,7 @@ Json convert_version(const StoredTable& table) {
 Json convert_entry_amounts(const ContingencyDetails& details) {
   return {{"required_mw", round_mw(details.required_mw)},
           {"armed_mw", round_mw(details.armed_mw)},
+          {"unit_mw", round_mw(details.unit_mw)},
           {"shortfall_mw", round_mw(details.shortfall_mw)},
           {"blocked_relief_mw", round_mw(details.blocked_relief_mw)},
           {"insecurity", details.get_insecurity_name()},
@@ -61,6 +63,7 @@ Json convert_single_entry(const ComputedTable& computed, ContingencyId contingen
 
 void clear_armed_amounts(Json& entry) {
   entry["armed_mw"] = 0.0;
+  entry["unit_mw"] = 0.0;
   entry["feeder_count"] = 0;
 }
 
@@ -73,13 +76,13 @@ Json convert_trip(const StoredTrip& stored) {
   constexpr std::array<std::string_view, 3> evidence_names = {"command", "pickup", "order"};
   const TripRecord& trip = stored.trip;
   return {
-      {"feeder", trip.actuator.get_feeder()},
+      {to_string(trip.actuator.kind), trip.actuator.index},
       {"event_id", trip.event ? Json(to_string(*trip.event)) : Json()},
       {"version", trip.version},
       {"cause", to_string(trip.cause)},
       {"outcome", trip.outcome == TripOutcome::tripped ? "tripped" : "breaker_failed"},
       {"commanded_at_us", to_microseconds(trip.commanded_at)},
-      {"load_mw", round_mw(trip.load_mw)},
+      {trip.actuator.is_unit() ? "output_mw" : "load_mw", round_mw(trip.load_mw)},
       {"earlier_position", get_position_name(trip.earlier_position)},
       {"evidence", stored.is_inferred ? "telemetry"
                                       : evidence_names.at(static_cast<std::size_t>(trip.evidence))},
@@ -104,12 +107,16 @@ Json convert_field_command(const OperatorAction& action) {
           {"message", outcome.message.empty() ? action.result.message : outcome.message},
           {"event_id", test_event ? Json(to_string(*test_event)) : Json()},
           {"requested_mw", command.requested_mw > 0 ? Json(command.requested_mw) : Json()},
-          {"actual_mw", round_mw(outcome.actual_mw)},
+          // Release 0.2 stored the load that a functional test would have shed.
+          {"actual_mw", test_event ? 0.0 : round_mw(outcome.actual_mw)},
           {"operated_feeders", outcome.operated_feeders},
           {"failed_feeders", outcome.failed_feeders},
           {"unconfirmed_feeders", outcome.unconfirmed_feeders},
           {"unproven_feeders", outcome.unproven_feeders},
-          {"oversized_feeders", outcome.oversized_feeders}};
+          {"oversized_feeders", outcome.oversized_feeders},
+          {"operated_units", outcome.operated_units},
+          {"failed_units", outcome.failed_units},
+          {"unconfirmed_units", outcome.unconfirmed_units}};
 }
 
 Json convert_action(const OperatorAction& action) {

@@ -18,8 +18,11 @@ Json convert_optional(const std::optional<T>& value) {
   return value ? Json(*value) : Json();
 }
 
-inline std::string_view get_status_name(TargetStatus status) {
-  return target_status_names.at(static_cast<std::size_t>(status));
+/// A functional test operates no breaker: a target that would have tripped is confirmed.
+inline std::string_view get_status_name(const EventId& event, TargetStatus status) {
+  return event.is_test && status == TargetStatus::tripped
+             ? "confirmed"
+             : target_status_names.at(static_cast<std::size_t>(status));
 }
 
 Json convert_attribution(const Attribution& attribution);
@@ -33,6 +36,7 @@ void clear_armed_amounts(Json& entry);
 
 inline constexpr std::string_view unknown_cause_name = "cause_unknown";
 std::string_view get_position_name(EarlierPosition position);
+/// A unit's has the members unit and output_mw, in place of feeder and load_mw.
 Json convert_trip(const StoredTrip& stored);
 /// Null for an action that does not act on the field.
 Json convert_field_command(const OperatorAction& action);

@@ -18,6 +18,25 @@ Json convert_overloads(const GridModel& grid, std::span<const MeasuredOverload> 
   return items;
 }
 
+Json convert_unit_targets(const History& history, const TripOrder& order) {
+  Json targets = Json::array();
+  if (!order.unit_order) {
+    return targets;
+  }
+  const auto trips = collect_unit_trips(history.find_episode(order.unit_order->event.id));
+  for (const auto& [unit, planned_mw] : order.unit_order->units) {
+    const auto trip = trips.find(unit);
+    targets.push_back(
+        {{"unit", unit},
+         {"unit_name", get_actuator_names(history, unit, order.issued_at).actuator},
+         {"planned_mw", round_mw(planned_mw)},
+         {"status", trip == trips.end()                                 ? "unconfirmed"
+                    : trip->second.trip.outcome == TripOutcome::tripped ? "tripped"
+                                                                        : "breaker_failed"}});
+  }
+  return targets;
+}
+
 Json convert_loop_action(const GridModel& grid, const History& history, const LoopAction& action) {
   const TripOrder& order = action.order;
   const std::map<FeederId, TripRecord> trips = collect_action_trips(history, action);
@@ -43,7 +62,9 @@ Json convert_loop_action(const GridModel& grid, const History& history, const Lo
       {"overloads", convert_overloads(grid, action.overloads)},
       {"planned_mw", round_mw(action.planned_mw)},
       {"tripped_mw", round_mw(tripped_mw)},
-      {"targets", std::move(targets)}};
+      {"targets", std::move(targets)},
+      {"failed_units", action.failed_units},
+      {"unit_targets", convert_unit_targets(history, order)}};
 }
 
 }  // namespace

@@ -85,6 +85,8 @@ void add_field_metrics(const ControllerView& view, MetricList& metrics) {
   }
   metrics.add_metric("shed_feeders", "Feeders that the scheme has opened and not reclosed.",
                      view.shed_feeders->size());
+  metrics.add_metric("tripped_units", "Units that the scheme has tripped, and that are still open.",
+                     view.tripped_units.size());
 }
 
 void add_table_metrics(Context& context, const ControllerView& view, MetricList& metrics) {
@@ -135,6 +137,9 @@ void add_table_metrics(Context& context, const ControllerView& view, MetricList&
   for (ZoneId zone = 0; zone < armed.zone_mw.size(); ++zone) {
     metrics.add_sample(round_mw(armed.zone_mw[zone]), {{"zone", std::to_string(zone)}});
   }
+  metrics.add_metric("armed_unit_megawatts",
+                     "Output of the units in the entry of some armed contingency.",
+                     round_mw(sum_outputs_mw(armed.units)));
 }
 
 void add_event_metrics(const ControllerView& view, MetricList& metrics) {
@@ -149,9 +154,10 @@ void add_event_metrics(const ControllerView& view, MetricList& metrics) {
   std::optional<Duration> latency;
   for (const EventPointer& member : view.history->find_episode((*latest)->record.id)) {
     const EventSummary event = summarize_event(view, member->record.id).value();
-    untripped_count += std::ranges::count_if(event.targets, [](const TargetTimeline& target) {
-      return target.status != TargetStatus::tripped;
-    });
+    for (const auto* const targets : {&event.targets, &event.unit_targets}) {
+      untripped_count += targets->size() - std::ranges::count(*targets, TargetStatus::tripped,
+                                                              &TargetTimeline::status);
+    }
     latency = std::max(latency, find_event_latency(event));
   }
   metrics.add_metric("last_event_timestamp_seconds", "Detection time of the latest real event.",

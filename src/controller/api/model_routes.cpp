@@ -14,7 +14,6 @@
 #include "grid/element_names.hpp"
 #include "grid/grid_file.hpp"
 #include "grid/retirement.hpp"
-#include "grid/trippable_units.hpp"
 
 namespace ras::api {
 namespace {
@@ -93,7 +92,7 @@ GridModel apply_renames(GridModel grid, const Json& renames) {
 GridModel merge_requested_grid(const GridModel& current, const Request& request) {
   const GridModel renamed = apply_renames(current, request.body.value("renames", Json::array()));
   GridModel proposed = convert_json_to_grid(request.get_member("grid"), "grid");
-  reject_trippable_units(proposed, "grid");
+
   identify_moved_feeders(renamed, proposed);
   return merge_model(renamed, proposed);
 }
@@ -195,6 +194,10 @@ Reply change_model(Context& context, const Request& request) {
     if (has_ems_only_substation(*grid) &&
         request.get_history().format_level < FormatLevel::level_1) {
       throw InputError("a substation with is_ems_only needs the upgrade to have finished");
+    }
+    if (grid->max_generation_trip_mw && request.get_history().format_level < FormatLevel::level_1) {
+      throw InputError(
+          "trippable_units and max_generation_trip_mw need the upgrade to have finished");
     }
     // The previous release, which can still be reinstalled, would give every unit one droop.
     if (request.get_history().format_level < FormatLevel::level_1 &&

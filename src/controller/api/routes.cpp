@@ -16,6 +16,7 @@ std::span<const Route> get_routes() {
       {"GET", "/tables/{version}", viewer, get_table},
       {"GET", "/matrix", viewer, get_matrix, {"version"}},
       {"GET", "/zones", viewer, get_zones, {"version"}},
+      {"GET", "/units", viewer, list_units},
       {"GET", "/entry", viewer, get_entry_explanation, {"contingencies", "version"}},
 
       {"GET", "/settings", viewer, get_settings},
@@ -56,6 +57,7 @@ std::span<const Route> get_routes() {
       {"GET", "/loop-actions", viewer, list_loop_actions, {"limit", "cursor"}},
       {"GET", "/relief-proposal", viewer, get_relief_proposal},
       {"GET", "/trips", viewer, list_trips, {"limit", "cursor", "feeder"}},
+      {"GET", "/unit-trips", viewer, list_unit_trips, {"limit", "cursor", "unit"}},
   };
   return routes;
 }

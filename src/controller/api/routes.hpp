@@ -63,6 +63,9 @@ Reply get_relief_proposal(Context& context, const Request& request);
 Reply list_breaker_failures(Context& context, const Request& request);
 Reply clear_breaker_failures(Context& context, const Request& request);
 
+// unit_routes.cpp
+Reply list_units(Context& context, const Request& request);
+
 // table_routes.cpp
 Reply list_tables(Context& context, const Request& request);
 Reply get_table(Context& context, const Request& request);
@@ -114,6 +117,7 @@ Reply get_event_sequence(Context& context, const Request& request);
 Reply list_underfrequency_records(Context& context, const Request& request);
 Reply list_uncommanded_openings(Context& context, const Request& request);
 Reply list_trips(Context& context, const Request& request);
+Reply list_unit_trips(Context& context, const Request& request);
 
 // metrics.cpp
 Reply get_metrics(Context& context, const Request& request);

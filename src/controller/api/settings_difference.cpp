@@ -26,8 +26,10 @@ std::string describe_removed_protection(const Json& old_entry, const Json& new_e
     return "";
   }
   if (new_entry["state"] != "armed") {
-    return fmt::format("its loss would shed nothing, instead of {:.1f} MW",
-                       old_entry["armed_mw"].get<double>());
+    const double unit_mw = old_entry["unit_mw"];
+    return fmt::format("its loss would shed nothing, instead of {:.1f} MW{}",
+                       old_entry["armed_mw"].get<double>(),
+                       unit_mw > 0 ? fmt::format(" and {:.1f} MW of units", unit_mw) : "");
   }
   return old_entry["insecurity"] == "none" && new_entry["insecurity"] != "none"
              ? "its entry would leave the grid insecure"
@@ -64,7 +66,12 @@ Json compare_single_entries(const GridModel& grid, const ComputedTable& before,
     };
     const std::vector<FeederId> old_feeders = apply_arming(old_load, old_matrix, old_entry);
     const std::vector<FeederId> new_feeders = apply_arming(new_load, new_matrix, new_entry);
-    if (old_feeders != new_feeders || old_entry["state"] != new_entry["state"] ||
+    old_entry["units"] =
+        old_load.is_armed[contingency] ? old_matrix.rows[contingency].units : UnitSet{};
+    new_entry["units"] =
+        new_load.is_armed[contingency] ? new_matrix.rows[contingency].units : UnitSet{};
+    if (old_feeders != new_feeders || old_entry["units"] != new_entry["units"] ||
+        old_entry["state"] != new_entry["state"] ||
         old_entry["shortfall_mw"] != new_entry["shortfall_mw"] ||
         old_entry["insecurity"] != new_entry["insecurity"]) {
       contingencies.push_back(
@@ -114,6 +121,8 @@ Json list_settings_changes(const Settings& before, const Settings& after) {
   Json new_fields = convert_settings_to_json(after);
   old_fields["unclassified_feeders"] = before.unclassified_feeders;
   new_fields["unclassified_feeders"] = after.unclassified_feeders;
+  old_fields["inhibited_units"] = before.inhibited_units;
+  new_fields["inhibited_units"] = after.inhibited_units;
   Json changes = Json::array();
   for (const auto& member : new_fields.items()) {
     const std::string& field = member.key();
@@ -124,7 +133,7 @@ Json list_settings_changes(const Settings& before, const Settings& after) {
         changes.push_back({{"field", field}, {"index", index}, {"before", from}, {"after", to}});
       }
     };
-    if (field.ends_with("_feeders")) {
+    if (field.ends_with("_feeders") || field.ends_with("_units")) {
       for (const FeederId feeder : subtract_feeders(new_value, old_value)) {
         add_change(feeder, false, true);
       }

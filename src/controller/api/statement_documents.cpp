@@ -19,10 +19,16 @@ Json convert_selection_group(const SelectionGroup& group) {
     feeders.push_back({{"feeder", selected.feeder},
                        {"earlier_position", get_position_name(selected.earlier_position)}});
   }
+  Json units = Json::array();
+  for (const SelectedUnit& selected : group.selection.units) {
+    units.push_back({{"unit", selected.unit},
+                     {"earlier_position", get_position_name(selected.earlier_position)}});
+  }
   return {{"version", group.selection.version},
           {"report", convert_report(group.selection.report)},
           {"substations", group.substations},
-          {"feeders", std::move(feeders)}};
+          {"feeders", std::move(feeders)},
+          {"units", std::move(units)}};
 }
 
 }  // namespace
@@ -42,6 +48,14 @@ Json convert_statements(const StoredEvent* event) {
   }
   std::ranges::transform(event->selections, std::back_inserter(document["selections"]),
                          convert_selection_group);
+  return document;
+}
+
+Json convert_named_trip(const History& history, const StoredTrip& stored) {
+  const TripRecord& trip = stored.trip;
+  Json document = convert_trip(stored);
+  document[trip.actuator.is_unit() ? "unit_name" : "feeder_name"] =
+      get_actuator_names(history, trip.actuator, trip.commanded_at).actuator;
   return document;
 }
 

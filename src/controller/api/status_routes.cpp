@@ -23,11 +23,13 @@ Json list_controllers(const Context& context, const raft::Status& consensus) {
 }
 
 Json convert_grid(const GridModel& grid) {
-  Json document{{"zones", Json::array()},
-                {"substations", Json::array()},
-                {"feeders", Json::array()},
-                {"contingencies", Json::array()},
-                {"detector_sites", grid.detector_sites}};
+  Json document{{"zones", Json::array()},      {"substations", Json::array()},
+                {"feeders", Json::array()},    {"contingencies", Json::array()},
+                {"generators", Json::array()}, {"detector_sites", grid.detector_sites}};
+  for (std::uint32_t index = 0; index < grid.generators.size(); ++index) {
+    document["generators"].push_back(
+        {{"name", get_element_name(grid, {ElementKind::generator, index})}});
+  }
   for (const Zone& zone : grid.zones) {
     document["zones"].push_back({{"name", zone.name}});
   }
@@ -153,6 +155,7 @@ Json make_status_document(const Context& context, const ControllerView& view) {
           {"unacknowledged_alarm_count",
            std::ranges::count_if(*view.alarms, &Alarm::needs_acknowledgement)},
           {"shed_feeder_count", view.shed_feeders->size()},
+          {"tripped_unit_count", view.tripped_units.size()},
           {"telemetry_received_per_s", std::round(status.telemetry_received_per_s)},
           {"table_computation_ms", to_milliseconds(status.table_computation_time)},
           {"key_epochs", status.key_epochs},

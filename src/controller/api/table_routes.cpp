@@ -72,12 +72,21 @@ std::vector<ContingencyId> list_inactive(const Request& request, CachedTable& ta
 
 /// Whether the loss would be detected, and every one of its targets would open.
 bool is_entry_deliverable(const GridModel& grid, const FieldHealth* field,
-                          std::span<const ContingencyId> members,
-                          std::span<const FeederId> targets) {
+                          std::span<const ContingencyId> members, std::span<const FeederId> targets,
+                          const UnitSet& units) {
   return field == nullptr ||
          (std::ranges::none_of(
               members, [&](ContingencyId id) { return is_undetectable(grid, *field, id); }) &&
-          list_unreachable_targets(grid, *field, members, targets).empty());
+          list_unreachable_targets(grid, *field, members, targets).empty() &&
+          list_unreachable_units(grid, *field, members, units).empty());
+}
+
+double sum_unit_outputs_mw(const TableDetails& details, const UnitSet& units) {
+  double output_mw = 0;
+  for (const UnitId unit : units) {
+    output_mw += details.generator_mw.at(get_generator_index(unit));
+  }
+  return output_mw;
 }
 
 /// Adds what the rows of contingencies and of groups have beyond their entry's amounts.
@@ -108,7 +117,10 @@ Json convert_groups(const GridModel& grid, const ComputedTable& computed,
     for (const FeederId feeder : feeders) {
       zone_mw[grid.get_feeder_zone(feeder)] += get_total_mw(computed.details, {&feeder, 1});
     }
+    const UnitSet units = get_unit_entry(computed.table.common, armed_members);
     Json row = convert_entry_amounts(entry);
+    row["units"] = units;
+    row["unit_mw"] = round_mw(sum_unit_outputs_mw(computed.details, units));
     const bool is_complete = armed_members.size() == members.size();
     if (!is_complete) {
       row["armed_mw"] = round_mw(get_total_mw(computed.details, feeders));
@@ -119,7 +131,7 @@ Json convert_groups(const GridModel& grid, const ComputedTable& computed,
     const Assurance assurance = get_assurance(computed.details, members);
     row["assurance"] = assurance_names.at(static_cast<std::size_t>(assurance));
     add_protection(assess_group(grid, protections, members, assurance), row);
-    row["verified_by"] = is_complete && is_entry_deliverable(grid, field, members, feeders)
+    row["verified_by"] = is_complete && is_entry_deliverable(grid, field, members, feeders, units)
                              ? get_vouching_model(computed.details, members, assurance)
                              : no_vouching_model;
     row["ac"] = AcFinding{};
@@ -145,14 +157,17 @@ Json convert_matrix(const GridModel& grid, CachedTable& table, const FieldHealth
       row["state"] = row["protection"];
     }
     row["entry_mw"] = row["armed_mw"];
+    row["units"] = matrix.rows[contingency].units;
     std::vector<double> zone_mw = matrix.rows[contingency].zone_mw;
     if (!armed.is_armed[contingency]) {
       clear_armed_amounts(row);
+      row["units"] = Json::array();
       std::ranges::fill(zone_mw, 0.0);
     }
     const bool is_effective =
         armed.is_armed[contingency] &&
-        is_entry_deliverable(grid, field, {&contingency, 1}, matrix.rows[contingency].feeders);
+        is_entry_deliverable(grid, field, {&contingency, 1}, matrix.rows[contingency].feeders,
+                             matrix.rows[contingency].units);
     row["verified_by"] = is_effective ? models.at(contingency) : no_vouching_model;
     row["ac"] = computed.details.ac.get_finding(contingency);
     rows.push_back(
@@ -301,6 +316,16 @@ Reply get_entry_explanation(Context& context, const Request& request) {
   document["undetectable_contingencies"] = what_if.undetectable_contingencies;
   document["out_of_service_contingencies"] = what_if.out_of_service_contingencies;
   document["unreachable_feeders"] = what_if.unreachable_feeders;
+  document["units"] = Json::array();
+  for (const auto& [unit, output_mw] : explanation.units_mw) {
+    document["units"].push_back(
+        {{"unit", unit},
+         {"name", get_element_name(*table->grid, to_actuator_element(unit))},
+         {"output_mw", round_mw(output_mw)}});
+  }
+  document["unit_mw"] = round_mw(sum_outputs_mw(explanation.units_mw));
+  document["has_withheld_units"] = explanation.has_withheld_units;
+  document["unreachable_units"] = what_if.unreachable_units;
   return document;
 }
 

@@ -8,7 +8,8 @@ namespace ras {
 CommitMakeup make_verdict(const StoredEvent& event) {
   return {.order = {.event = event.record},
           .is_sufficient = event.is_makeup_sufficient,
-          .deferred_mw = event.deferred_mw};
+          .deferred_mw = event.deferred_mw,
+          .is_unit_relief_sufficient = event.is_unit_relief_sufficient};
 }
 
 std::vector<FeederId> list_order_candidates(const GridModel& model, const PlanInputs& inputs,

@@ -18,7 +18,7 @@ struct PlanInputs {
 };
 
 struct LoopPlan {
-  /// Without its ID and its order's times. The order has no feeder if none is needed.
+  /// Without its ID and its order's times. The order is empty if none is needed.
   LoopAction action;
   /// Changes of what the episodes state of their shed. Their orders have only an event.
   std::vector<CommitMakeup> verdicts;

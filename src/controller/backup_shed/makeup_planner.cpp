@@ -60,13 +60,14 @@ bool MakeupPlanner::has_pending_order(TimePoint now) const {
 bool MakeupPlanner::has_unexecuted_order(std::optional<TripCause> cause, TimePoint now) const {
   return std::ranges::any_of(context_.state.get_orders().trips, [&](const TripOrder& order) {
     return now < order.expires_at && cause.value_or(order.cause) == order.cause &&
-           std::ranges::any_of(order.feeders, [&](FeederId feeder) {
-             const auto trip =
-                 context_.estimator.openings.find_trip_record(feeder, order.issued_at);
-             return context_.estimator.breakers.is_closed(feeder) &&
-                    !context_.estimator.breakers.has_opened_since(feeder, order.issued_at) &&
-                    (!trip || trip->outcome != TripOutcome::breaker_failed);
-           });
+           std::ranges::any_of(
+               list_actuators(order.feeders, order.list_units()), [&](ActuatorId actuator) {
+                 const auto trip =
+                     context_.estimator.openings.find_trip_record(actuator, order.issued_at);
+                 return context_.estimator.breakers.is_closed(actuator) &&
+                        !context_.estimator.breakers.has_opened_since(actuator, order.issued_at) &&
+                        (!trip || trip->outcome != TripOutcome::breaker_failed);
+               });
   });
 }
 
@@ -92,8 +93,9 @@ bool MakeupPlanner::check_replacement(TimePoint now) {
   double missing_mw = 0;
   double noise_mw = 0;
   for (const Shortfall& shortfall : shortfalls.items) {
-    missing_mw += shortfall.missing_mw;
-    noise_mw += min_shortfall_change * shortfall.demand.required_mw;
+    missing_mw += shortfall.missing_mw + shortfall.units.missing_mw;
+    noise_mw += min_shortfall_change *
+                (shortfall.demand.required_mw + sum_outputs_mw(shortfall.demand.required_units));
   }
   if (!context_.consensus.is_ready_leader || shortfalls.items.empty() ||
       has_unexecuted_order(TripCause::relief, now) ||
@@ -199,7 +201,7 @@ void MakeupPlanner::handle_result(const ComputationResult& result, TimePoint now
   if (!context_.consensus.is_ready_leader) {
     return;
   }
-  if (!is_current || !plan.verdicts.empty() || !plan.action.order.feeders.empty()) {
+  if (!is_current || !plan.verdicts.empty() || !plan.action.order.is_empty()) {
     (is_planning_relief_ ? relief_reviews_ : replacement_reviews_).reset();
   }
   if (is_current) {
@@ -218,7 +220,7 @@ void MakeupPlanner::propose_action(LoopAction action, std::vector<CommitMakeup> 
     propose_verdict(verdict, previous_order_at_);
   }
   TripOrder& order = action.order;
-  if (order.feeders.empty()) {
+  if (order.is_empty()) {
     return;
   }
   const bool is_commit_time_recent = now < last_proposed_at_ + 2 * max_commit_time;

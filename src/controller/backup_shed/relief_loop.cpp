@@ -7,6 +7,7 @@
 #include "controller/backup_shed/shed_demand.hpp"
 #include "controller/estimation/state_estimator.hpp"
 #include "controller/state/feeder_set.hpp"
+#include "grid/trippable_units.hpp"
 #include "scheme/protocol/balance_step.hpp"
 #include "scheme/table/entry.hpp"
 
@@ -37,13 +38,19 @@ std::vector<RecentLoss> list_recent_losses(const ControllerContext& context, Tim
   }
   std::vector<RecentLoss> losses;
   std::set<ContingencyId> reported;
+  for (const auto& [unit, trip] : context.estimator.openings.list_tripped_units()) {
+    // Its entry has counted that opening.
+    if (const auto monitor = find_monitoring_contingency(context.model, unit)) {
+      reported.insert(*monitor);
+    }
+  }
   const ElementEstimator& elements = context.estimator.elements;
   for (const EventPointer& event : history.events | std::views::reverse) {
     if (event->get_comparable_time() < since) {
       break;
     }
     if (const EventRecord& record = event->record;
-        !record.id.is_test && !event->is_unverified && !is_surplus_step(record)) {
+        !record.id.is_test && !event->is_unverified && !adds_no_deficit(record)) {
       // An element that is out again has had another loss.
       const bool has_returned = elements.estimate_loss(record, now) == ElementState::returned ||
                                 (get_step_kind(record) == StepKind::opening &&

@@ -69,6 +69,7 @@ Shortfall measure_shortfall(const ControllerContext& context, Shortfall shortfal
       !demand.action && load_share < 1 - max_shed_error &&
       now <= demand.episode.back()->record.detected_at + get_replacement_timeout();
   const bool has_other_targets = is_entry_contradicted(demand);
+  shortfall.units = measure_unit_shortfall(context, demand, now);
   for (const Opening& opening : account.openings) {
     const FeederId feeder = opening.feeder;
     const double table_mw = get_total_mw(*shortfall.details, {&feeder, 1});
@@ -137,7 +138,9 @@ bool needs_plan(const EventRegistry& registry, const Shortfall& shortfall) {
            shortfall.missing_mw > max_shed_error * demand.required_mw;
   }
   return (shortfall.is_replaceable || !shortfall.failed_feeders.empty() ||
-          !shortfall.suspect_feeders.empty() || !demand.episode.back()->is_makeup_sufficient) &&
+          !shortfall.suspect_feeders.empty() || !shortfall.units.failed_units.empty() ||
+          !demand.episode.back()->is_makeup_sufficient ||
+          !demand.episode.back()->is_unit_relief_sufficient) &&
          !has_uncommitted_loss(registry, demand);
 }
 
@@ -170,6 +173,8 @@ Shortfalls find_shortfalls(const ControllerContext& context, const EventRegistry
       return context.model.contingencies[id].kind != ContingencyKind::line ||
              is_radial_supply(context, demand.table, id);
     });
+    shortfall.has_lost_supply |=
+        shortfall.units.openings.size() > shortfall.units.failed_units.size();
     shortfall.top_up_feeders =
         list_next_top_up(registry.get_log(), demand.episode.back()->record.detected_at,
                          history.find_newest_table()->image.id,

@@ -9,6 +9,7 @@
 
 #include "controller/backup_shed/loop_plan.hpp"
 #include "controller/backup_shed/shed_demand.hpp"
+#include "controller/backup_shed/unit_replacement.hpp"
 #include "controller/estimation/infeed_meter.hpp"
 #include "controller/tables/details_cache.hpp"
 #include "controller/tracking/event_registry.hpp"
@@ -32,6 +33,7 @@ struct Shortfall {
   /// What the next event on the newest table would open for this episode. Its detector does not
   /// know the replacement, which therefore takes these first.
   std::vector<FeederId> top_up_feeders;
+  UnitShortfall units;
 };
 
 struct Shortfalls {

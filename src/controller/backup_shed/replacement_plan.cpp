@@ -81,6 +81,9 @@ LoopPlan plan_replacement(const GridModel& model, const PlanInputs& inputs,
   for (const auto& [feeder, load_mw] : shortfalls.connected_mw) {
     point.feeder_mw[feeder] = load_mw;
   }
+  for (const Shortfall& shortfall : shortfalls.items) {
+    apply_unit_openings(shortfall.units, point);
+  }
   // The replaced MW were in their table's budget, so only the measured frequency limits them.
   const double max_mw = compute_measured_surplus_mw(model, inputs.state);
   LoopPlan plan;
@@ -99,17 +102,31 @@ LoopPlan plan_replacement(const GridModel& model, const PlanInputs& inputs,
     } else {
       const StoredEvent& latest = *demand.episode.back();
       action.order = {.version = latest.entry.table.version, .replaced_event = latest.record.id};
+      UnitReplacement units =
+          select_unit_replacement(model, inputs, point, *shortfall.details, shortfall.units);
+      for (const UnitId unit : std::views::keys(units.order.units)) {
+        point.topology.generators[get_generator_index(unit)] = false;
+      }
+      if (!units.order.units.empty()) {
+        units.order.event = latest.record;
+        action.order.unit_order = std::move(units.order);
+      }
+      action.failed_units = shortfall.units.failed_units;
       const MakeupSelection selection = select_replacement(model, inputs, point, shortfall);
       const double deferred_mw = assign_feeders(selection.feeders, point.feeder_mw, max_mw, action);
       CommitMakeup verdict = make_verdict(latest);
       verdict.excluded_feeders = shortfall.failed_feeders;
+      verdict.excluded_units = action.failed_units;
       verdict.is_sufficient = selection.is_sufficient && deferred_mw == 0;
+      verdict.is_unit_relief_sufficient = units.is_sufficient;
       if (verdict.is_sufficient != latest.is_makeup_sufficient ||
+          units.is_sufficient != latest.is_unit_relief_sufficient ||
+          !std::ranges::includes(latest.excluded_units, verdict.excluded_units) ||
           !std::ranges::includes(latest.excluded_feeders, verdict.excluded_feeders)) {
         plan.verdicts.push_back(std::move(verdict));
       }
     }
-    if (!action.order.feeders.empty()) {
+    if (!action.order.is_empty()) {
       break;
     }
   }

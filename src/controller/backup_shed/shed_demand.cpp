@@ -96,16 +96,36 @@ double compute_carried_surplus_mw(const History& history, std::span<const EventP
   return std::max(0.0, surplus_mw);
 }
 
+bool is_entry_required(const ControllerContext& context, const EventRecord& event, TimePoint now) {
+  const Settings& settings = context.get_history().settings.back()->settings;
+  return settings.modes[event.id.contingency] == ContingencyMode::armed &&
+         context.estimator.elements.estimate_loss(event, now) != ElementState::returned;
+}
+
+UnitOutputs list_required_units(const ControllerContext& context,
+                                std::span<const EventPointer> episode, TimePoint now) {
+  UnitOutputs required;
+  const UnitOutputs* earlier = nullptr;
+  for (const EventPointer& event : episode) {
+    for (const auto& [unit, output_mw] : event->entry.units) {
+      if ((earlier == nullptr || !earlier->contains(unit)) &&
+          is_entry_required(context, event->record, now)) {
+        required[unit] = output_mw;
+      }
+    }
+    earlier = &event->entry.units;
+  }
+  return required;
+}
+
 /// The entry's MW, without those of an element that has returned or has been disarmed since.
 /// Absent if that leaves no event.
 std::optional<double> compute_required_mw(const ControllerContext& context,
                                           std::span<const EventPointer> episode, TimePoint now) {
-  const Settings& settings = context.get_history().settings.back()->settings;
   std::optional<double> required_mw;
   double earlier_mw = 0;
   for (const EventPointer& event : episode) {
-    if (settings.modes[event->record.id.contingency] == ContingencyMode::armed &&
-        context.estimator.elements.estimate_loss(event->record, now) != ElementState::returned) {
+    if (is_entry_required(context, event->record, now)) {
       required_mw = required_mw.value_or(0) + event->entry.load_mw - earlier_mw;
     }
     earlier_mw = event->entry.load_mw;
@@ -186,9 +206,11 @@ bool uses_real_version(std::span<const EventPointer> episode) {
   const Version version = episode.back()->entry.table.version;
   std::set<Version> trip_versions;
   for (const EventPointer& event : episode) {
-    for (const StoredTrip& stored : event->trips) {
-      if (!stored.is_inferred && stored.trip.cause == TripCause::table) {
-        trip_versions.insert(stored.trip.version);
+    for (const auto* const trips : {&event->trips, &event->unit_trips}) {
+      for (const StoredTrip& stored : *trips) {
+        if (!stored.is_inferred && stored.trip.cause == TripCause::table) {
+          trip_versions.insert(stored.trip.version);
+        }
       }
     }
   }
@@ -232,6 +254,7 @@ std::vector<ShedDemand> list_shed_demands(const ControllerContext& context, Time
     if (now < demand.ends_at) {
       const auto required_mw = compute_required_mw(context, demand.episode, now);
       demand.required_mw = required_mw.value_or(0);
+      demand.required_units = list_required_units(context, demand.episode, now);
       demand.carried_surplus_mw = compute_carried_surplus_mw(history, demand.episode);
       if (!required_mw || !uses_real_version(demand.episode)) {
         demand.ends_at = now;

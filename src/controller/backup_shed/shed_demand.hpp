@@ -21,6 +21,8 @@ struct ShedDemand : CommandedShed {
   TimePoint last_order_at{};
   /// What earlier versions committed for the carried events, beyond their part of this entry.
   double carried_surplus_mw = 0;
+  /// The entry's, without those of an element that has returned or has been disarmed since.
+  UnitOutputs required_units;
 };
 
 /// The demands that have not ended, and those that overlapped them; oldest first.

@@ -1,5 +1,7 @@
 #include "controller/backup_shed/shed_state.hpp"
 
+#include <set>
+
 #include "controller/backup_shed/shed_account.hpp"
 #include "controller/estimation/state_estimator.hpp"
 #include "controller/estimation/unsettled_losses.hpp"
@@ -25,6 +27,7 @@ void add_event_imbalances(const ControllerContext& context, const EventLog& log,
            std::ranges::any_of(log.find_events_since(loss.time - timing::settling_time),
                                [&](const EventRecord& event) {
                                  return event.id.contingency == loss.contingency &&
+                                        !event.commanded_by &&
                                         log.find_prefix(event).table.version != default_version;
                                });
   });
@@ -32,7 +35,8 @@ void add_event_imbalances(const ControllerContext& context, const EventLog& log,
     const PrefixEntry targets = compute_event_targets(
         log, log.find_prefix(event), context.get_history(), context.state.get_decoded_tables());
     const TablePointer table = context.get_history().find_table(targets.table);
-    if (!table || targets.table.version == default_version) {
+    // A commanded unit is counted by its own opening.
+    if (!table || targets.table.version == default_version || event.commanded_by) {
       continue;
     }
     const ContingencyId id = event.id.contingency;
@@ -79,6 +83,49 @@ void add_order_imbalances(const ControllerContext& context, GridSnapshot& snapsh
   }
 }
 
+/// A unit that is commanded is no longer available, and is a loss unless it is shown to have
+/// failed. A storm lasts until no event has come for a table's life, and shares one cap over its
+/// tables.
+void add_commanded_units(const ControllerContext& context, GridSnapshot& snapshot) {
+  if (!context.model.max_generation_trip_mw) {
+    return;
+  }
+  constexpr Duration max_nadir_delay = 5s;
+  const History& history = context.get_history();
+  std::set<EventId> episodes;
+  TimePoint later_at = snapshot.time;
+  for (const EventPointer& event : history.events | std::views::reverse) {
+    if (event->get_comparable_time() < later_at - timing::table_life) {
+      break;
+    }
+    if (!event->record.id.is_test && event->record.detected_at < snapshot.time) {
+      later_at = event->record.detected_at;
+      episodes.insert(event->episode);
+    }
+  }
+  for (const EventId& episode : episodes) {
+    for (const auto& [unit, opening] :
+         context.estimator.openings.estimate_units(history.find_episode(episode), snapshot.time)) {
+      PointState& state = snapshot.generators[get_generator_index(unit)];
+      if (opening.state == OpeningState::failed) {
+        state.has_failed_breaker |=
+            opening.command.has_outcome(TripOutcome::breaker_failed) &&
+            snapshot.time < opening.command.issued_at + get_replacement_timeout();
+        continue;
+      }
+      snapshot.storm_units_mw[unit] += opening.output_mw;
+      if (state.is_closed && opening.state != OpeningState::reclosed) {
+        state.is_sheddable = false;
+        snapshot.has_recent_loss |= snapshot.time < opening.command.expires_at + max_nadir_delay;
+        // apply_loss counts a unit of an entry.
+        if (!opening.is_in_entry) {
+          snapshot.recent_imbalances.push_back({opening.command.expires_at, -opening.output_mw});
+        }
+      }
+    }
+  }
+}
+
 /// The frequency shows a short shed as room for more. A make-up is about to take that room.
 void reserve_shortfalls(const ControllerContext& context, std::span<const ShedDemand> demands,
                         GridSnapshot& snapshot) {
@@ -98,13 +145,12 @@ void reserve_shortfalls(const ControllerContext& context, std::span<const ShedDe
   }
 }
 
-}  // namespace
-
-void add_shed_state(const ControllerContext& context, const EventRegistry& registry,
-                    GridSnapshot& snapshot) {
+void add_feeder_state(const ControllerContext& context, const EventRegistry& registry,
+                      GridSnapshot& snapshot) {
   add_event_imbalances(context, registry.get_log(), snapshot);
   mark_radial_losses(context, registry.get_log(), snapshot);
   add_order_imbalances(context, snapshot);
+
   const std::vector<ShedDemand> demands = list_shed_demands(context, snapshot.time);
   reserve_shortfalls(context, demands, snapshot);
   for (const ShedDemand& demand : demands) {
@@ -121,14 +167,28 @@ void add_shed_state(const ControllerContext& context, const EventRegistry& regis
   }
 }
 
+}  // namespace
+
+void add_shed_state(const ControllerContext& context, const EventRegistry& registry,
+                    GridSnapshot& snapshot) {
+  add_feeder_state(context, registry, snapshot);
+  add_commanded_units(context, snapshot);
+}
+
 bool has_unresolved_shed(const ControllerContext& context, TimePoint now) {
   return std::ranges::any_of(list_shed_demands(context, now), [&](const ShedDemand& demand) {
-    return now < demand.ends_at && std::ranges::any_of(demand.commands, [&](const auto& item) {
-             const auto& [feeder, command] = item;
-             return now < command.issued_at + get_replacement_timeout() &&
-                    context.estimator.breakers.is_closed(feeder) &&
-                    !command.has_outcome(TripOutcome::tripped);
-           });
+    const auto is_unresolved = [&](ActuatorId actuator, const FeederCommand& command) {
+      return now < command.issued_at + get_replacement_timeout() &&
+             context.estimator.breakers.is_closed(actuator) &&
+             !command.has_outcome(TripOutcome::tripped);
+    };
+    return now < demand.ends_at &&
+           (std::ranges::any_of(
+                demand.commands,
+                [&](const auto& item) { return is_unresolved(item.first, item.second); }) ||
+            std::ranges::any_of(
+                context.estimator.openings.estimate_units(demand.episode, now),
+                [&](const auto& item) { return is_unresolved(item.first, item.second.command); }));
   });
 }
 
@@ -137,16 +197,25 @@ GridSnapshot take_shed_snapshot(const ControllerContext& context, const EventReg
   GridSnapshot snapshot = context.estimator.take_snapshot(now);
   // A make-up is limited by surpluses only, and apply_loss adds none for a loss that is listed.
   snapshot.recent_imbalances.clear();
-  for (const UnsettledLoss& loss : list_unsettled_losses(context, registry.get_log(), now)) {
+  add_commanded_units(context, snapshot);
+  for (UnsettledLoss& loss : list_unsettled_losses(context, registry.get_log(), now)) {
+    std::erase_if(loss.units, [&](UnitId unit) {
+      return snapshot.generators[get_generator_index(unit)].has_failed_breaker;
+    });
     apply_loss(context.model, loss, snapshot);
   }
   context.estimator.apply_confirmed_trips(snapshot);
-  add_shed_state(context, registry, snapshot);
+  add_feeder_state(context, registry, snapshot);
   snapshot.reserved_surplus_mw = 0;
   for (FeederId feeder = 0; feeder < snapshot.feeders.size(); ++feeder) {
     snapshot.feeders[feeder].is_sheddable &=
         snapshot.feeders[feeder].mw > 0 &&
         context.estimator.nodes.is_live(context.model.get_feeder_substation(feeder), now);
+  }
+  for (const TrippableUnit& unit : context.model.trippable_units) {
+    snapshot.generators[get_generator_index(unit.generator)].is_sheddable &=
+        context.estimator.nodes.is_live(get_actuator_substation(context.model, unit.generator),
+                                        now);
   }
   // The tables may predate the latest settings.
   const Settings& settings = context.get_history().settings.back()->settings;

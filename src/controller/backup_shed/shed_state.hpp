@@ -25,12 +25,13 @@ inline Duration get_replacement_timeout() {
 GridSnapshot take_shed_snapshot(const ControllerContext& context, const EventRegistry& registry,
                                 TimePoint now);
 
-/// Tells the next table what the loop knows: the feeders that are commanded already or have failed,
-/// the sheds that the frequency does not show yet, and the surplus that withheld relief needs.
+/// Tells the next table what the loop knows: the actuators that are commanded already or have
+/// failed, the sheds that the frequency does not show yet, and the surplus that withheld relief
+/// needs.
 void add_shed_state(const ControllerContext& context, const EventRegistry& registry,
                     GridSnapshot& snapshot);
 
-/// Whether a recent shed has feeders that are not known to be open.
+/// Whether a recent shed has targets that are not known to be open.
 bool has_unresolved_shed(const ControllerContext& context, TimePoint now);
 
 }  // namespace ras

@@ -19,9 +19,9 @@ inline CommandState classify_failure(const CommandOutcome& outcome) {
 }
 
 /// Whether a confirmation of a command since the time may still be on its way.
-inline bool may_still_confirm(const ControllerContext& context, FeederId feeder, TimePoint since,
-                              TimePoint now) {
-  const SubstationId substation = context.model.get_feeder_substation(feeder);
+inline bool may_still_confirm(const ControllerContext& context, ActuatorId actuator,
+                              TimePoint since, TimePoint now) {
+  const SubstationId substation = get_actuator_substation(context.model, actuator);
   return !context.estimator.nodes.is_live(substation, now) ||
          context.estimator.nodes.get_resumption_time(substation) >
              std::max(since, now - confirmation_timeout);

@@ -177,47 +177,58 @@ CommandOutcome CommandTracker::assess_functional_test(const OperatorAction& acti
   CommandOutcome outcome;
   std::vector<std::string> faults;
   const CommandOutcome& recorded = action.field_command->outcome;
-  std::map<FeederId, StoredTrip> trips;
+  const TimePoint decided_at = action.field_command->decided_at;
+  // The log is in order, so a later table shows that the confirmations would have been committed.
+  const TimePoint due_at = decided_at + test_lead + 2 * timing::event_life;
+  const bool is_due = history.find_newest_table()->image.id.snapshot_time >= due_at ||
+                      now >= due_at + timing::table_life;
   if (event) {
-    trips = collect_episode_trips({&event, 1});
-    for (const auto& [feeder, stored] : trips) {
-      if (stored.trip.commanded_at <= event->record.detected_at + timing::trip_deadline) {
-        outcome.operated_feeders.push_back(feeder);
-        outcome.actual_mw += stored.trip.load_mw;
+    const auto assess_targets = [&](const auto& targets, const auto& trips,
+                                    const auto& recorded_failures, auto& operated, auto& failed,
+                                    auto& unconfirmed) {
+      for (const auto& [id, stored] : trips) {
+        if (stored.trip.commanded_at <= event->record.detected_at + timing::trip_deadline) {
+          operated.push_back(id);
+        }
       }
-    }
-    outcome.unconfirmed_feeders = subtract_feeders(event->entry.feeders, outcome.operated_feeders);
+      for (const auto id : targets) {
+        if (!std::ranges::binary_search(operated, id)) {
+          const bool has_failed = trips.contains(id) ||
+                                  std::ranges::binary_search(recorded_failures, id) ||
+                                  !may_still_confirm(context_, id, decided_at, now);
+          (has_failed && is_due ? failed : unconfirmed).push_back(id);
+        }
+      }
+    };
+    assess_targets(event->entry.feeders, collect_episode_trips({&event, 1}),
+                   recorded.failed_feeders, outcome.operated_feeders, outcome.failed_feeders,
+                   outcome.unconfirmed_feeders);
+    assess_targets(list_unit_ids(event->entry.units), collect_unit_trips({&event, 1}),
+                   recorded.failed_units, outcome.operated_units, outcome.failed_units,
+                   outcome.unconfirmed_units);
   }
-  if (!event || !outcome.unconfirmed_feeders.empty()) {
-    // The log is in order, so a later table shows that the confirmations would have been committed.
-    const TimePoint due_at = action.field_command->decided_at + test_lead + 2 * timing::event_life;
-    if (history.find_newest_table()->image.id.snapshot_time < due_at &&
-        now < due_at + timing::table_life) {
-      return outcome;
-    }
-    for (const FeederId feeder : outcome.unconfirmed_feeders) {
-      if (trips.contains(feeder) || std::ranges::binary_search(recorded.failed_feeders, feeder) ||
-          !may_still_confirm(context_, feeder, action.field_command->decided_at, now)) {
-        outcome.failed_feeders.push_back(feeder);
-      }
-    }
-    outcome.unconfirmed_feeders =
-        subtract_feeders(outcome.unconfirmed_feeders, outcome.failed_feeders);
+  const std::size_t failed_count = outcome.failed_feeders.size() + outcome.failed_units.size();
+  const std::size_t unconfirmed_count =
+      outcome.unconfirmed_feeders.size() + outcome.unconfirmed_units.size();
+  if (!is_due && (!event || unconfirmed_count > 0)) {
+    return outcome;
   }
   // Only late evidence changes a result, and not the detectors' later state.
   if (recorded.state != CommandState::in_progress &&
       outcome.operated_feeders == recorded.operated_feeders &&
-      outcome.failed_feeders == recorded.failed_feeders) {
+      outcome.failed_feeders == recorded.failed_feeders &&
+      outcome.operated_units == recorded.operated_units &&
+      outcome.failed_units == recorded.failed_units) {
     return recorded;
   }
   if (!event) {
     faults.emplace_back("no detector sent the test event in time");
-  } else if (!outcome.failed_feeders.empty()) {
-    faults.push_back(fmt::format("{} targets were not commanded within the deadline",
-                                 outcome.failed_feeders.size()));
+  } else if (failed_count > 0) {
+    faults.push_back(
+        fmt::format("{} targets were not commanded within the deadline", failed_count));
   }
   if (const TablePointer table = event ? history.find_table(event->entry.table) : nullptr;
-      table && event->entry.feeders.empty()) {
+      table && event->entry.feeders.empty() && event->entry.units.empty()) {
     const TableDetails details = decode_stored_details(*table);
     const ContingencyId id = event->record.id.contingency;
     if (id < details.contingencies.size() && details.contingencies[id].shortfall_mw > 0) {
@@ -231,9 +242,9 @@ CommandOutcome CommandTracker::assess_functional_test(const OperatorAction& acti
   }
   std::ranges::copy(detection.input_faults, std::back_inserter(faults));
   outcome.state = faults.empty() ? CommandState::completed : CommandState::failed;
-  if (!outcome.unconfirmed_feeders.empty()) {
+  if (unconfirmed_count > 0) {
     outcome.state = faults.empty() ? CommandState::unconfirmed : outcome.state;
-    faults.push_back(fmt::format("{} targets are not heard", outcome.unconfirmed_feeders.size()));
+    faults.push_back(fmt::format("{} targets are not heard", unconfirmed_count));
   }
   outcome.message = fmt::format("{}", fmt::join(faults, "; "));
   return outcome;

@@ -5,9 +5,27 @@
 namespace ras {
 namespace {
 
+void add_unit_parts(const GridModel& model, BreakerOrder order, const UnitOrder& unit_order,
+                    std::vector<BreakerOrder>& parts) {
+  order.event = unit_order.event;
+  // Only a record in memory has one, and every controller must derive the same part.
+  order.event->origin.reset();
+  if (!unit_order.commanded_losses.empty()) {
+    order.commanded_losses = {unit_order.event.id, unit_order.commanded_losses};
+  }
+  std::map<SubstationId, UnitSet> units;
+  for (const UnitId unit : std::views::keys(unit_order.units)) {
+    units[get_actuator_substation(model, unit)].push_back(unit);
+  }
+  for (UnitSet& substation_units : std::views::values(units)) {
+    parts.emplace_back(order).units = std::move(substation_units);
+  }
+}
+
 /// Copies order for each substation, with that substation's items.
 OrderBatch split_by_substation(const GridModel& model, const BreakerOrder& order,
-                               std::span<const OrderItem> items) {
+                               std::span<const OrderItem> items,
+                               const std::optional<UnitOrder>& unit_order = {}) {
   const bool is_close = order.action == BreakerAction::close;
   const std::size_t max_count =
       is_close ? BreakerOrder::max_close_feeder_count : BreakerOrder::max_trip_feeder_count;
@@ -26,9 +44,14 @@ OrderBatch split_by_substation(const GridModel& model, const BreakerOrder& order
       part.confirmed_ids.push_back(item.confirmed_id);
     }
   }
+  if (unit_order) {
+    add_unit_parts(model, order, *unit_order, parts);
+  }
   OrderBatch batch{.statement = prepare_order_certificates(parts)};
   for (BreakerOrder& part : parts) {
-    const SubstationId substation = model.get_feeder_substation(part.feeders.front());
+    const SubstationId substation = part.units.empty()
+                                        ? model.get_feeder_substation(part.feeders.front())
+                                        : get_actuator_substation(model, part.units.front());
     batch.parts.emplace_back(substation, std::move(part));
   }
   return batch;
@@ -50,7 +73,7 @@ OrderBatch make_trip_batch(const GridModel& model, const TripOrder& order) {
                               .event = order.event,
                               .version = order.version,
                               .min_frequency_hz = order.min_frequency_hz},
-                             items);
+                             items, order.unit_order);
 }
 
 void add_close_batches(const ControllerContext& context, const TableId& table,

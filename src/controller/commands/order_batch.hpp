@@ -15,7 +15,7 @@ struct OrderBatch {
 /// The feeders of one restoration that close at the activation of one table.
 using CloseBatches = std::map<std::pair<TableId, std::uint64_t>, OrderBatch>;
 
-/// order has feeders, which are in the model.
+/// order is not empty, and its actuators are in the model.
 OrderBatch make_trip_batch(const GridModel& model, const TripOrder& order);
 /// Adds a batch for each restoration that owns some of the table's reclosing_feeders.
 void add_close_batches(const ControllerContext& context, const TableId& table,

@@ -18,13 +18,28 @@ constexpr Duration trip_follower_delay = 600ms;
 /// A step must have closed by the next snapshot, even if the leader cannot reach its substation.
 constexpr Duration step_follower_delay = 150ms;
 
+std::set<NodeId> list_notified_detectors(const GridModel& model, const BreakerOrder& order) {
+  std::set<NodeId> detectors;
+  if (order.commanded_losses) {
+    for (const ContingencyId id : order.commanded_losses->contingencies) {
+      for (const std::uint32_t site : list_contingency_sites(model.contingencies[id])) {
+        detectors.insert({{Role::detector, 2 * site}, {Role::detector, 2 * site + 1}});
+      }
+    }
+  }
+  return detectors;
+}
+
 }  // namespace
 
 void OrderDispatcher::endorse_command(const LogCommand& command, TimePoint now) {
   const std::optional<TripOrder> order = find_trip_order(command);
   // An entry that is not applied yet can change the model. The order is then endorsed once applied.
-  if (endorser_.is_enabled() && order && !order->feeders.empty() && now < order->expires_at &&
-      std::ranges::max(order->feeders) < context_.model.feeders.size()) {
+  if (endorser_.is_enabled() && order && !order->is_empty() && now < order->expires_at &&
+      std::ranges::all_of(list_actuators(order->feeders, order->list_units()),
+                          [&](ActuatorId actuator) {
+                            return context_.telemetry.find_point(get_point(actuator)) != nullptr;
+                          })) {
     endorser_.endorse(make_trip_batch(context_.model, *order).statement, now);
   }
 }
@@ -38,7 +53,8 @@ void OrderDispatcher::expedite() {
 
 void OrderDispatcher::discard_signatures() {
   const auto erased_count = std::erase_if(queue_, [](const OutgoingMessage& queued) {
-    return !std::get<BreakerOrder>(queued.message).feeders.empty();
+    const auto& order = std::get<BreakerOrder>(queued.message);
+    return !order.feeders.empty() || !order.units.empty();
   });
   if (erased_count > 0) {
     expedite();
@@ -97,7 +113,7 @@ bool OrderDispatcher::has_started(TimePoint issued_at, Duration follower_delay,
 
 void OrderDispatcher::queue_trip_orders(TimePoint now) {
   for (const TripOrder& order : context_.state.get_orders().trips) {
-    if (now >= order.expires_at || order.feeders.empty()) {
+    if (now >= order.expires_at || order.is_empty()) {
       continue;
     }
     const OrderBatch batch = make_trip_batch(context_.model, order);
@@ -107,13 +123,54 @@ void OrderDispatcher::queue_trip_orders(TimePoint now) {
       continue;
     }
     std::vector<FeederId> feeders = order.feeders;
-    std::erase_if(feeders, [&](FeederId feeder) {
-      const BreakerPositions& breakers = context_.estimator.breakers;
-      return breakers.is_shown_open(feeder, order.issued_at) ||
-             std::max(breakers.get_opening_time(feeder), breakers.get_reclose_time(feeder)) >=
-                 order.issued_at;
-    });
+    std::erase_if(feeders, [&](FeederId feeder) { return has_operated(feeder, order.issued_at); });
     queue_batch(batch, std::move(feeders), now);
+    if (order.unit_order) {
+      queue_unit_parts(batch, now);
+    }
+  }
+}
+
+bool OrderDispatcher::has_operated(ActuatorId actuator, TimePoint issued_at) const {
+  const BreakerPositions& breakers = context_.estimator.breakers;
+  return breakers.is_shown_open(actuator, issued_at) ||
+         std::max(breakers.get_opening_time(actuator), breakers.get_reclose_time(actuator)) >=
+             issued_at;
+}
+
+void OrderDispatcher::queue_unit_parts(const OrderBatch& batch, TimePoint now) {
+  std::optional<std::vector<ControllerSignature>> signatures;
+  if (endorser_.is_certificate_required()) {
+    signatures = endorser_.collect_signatures(batch.statement, now);
+    if (!signatures) {
+      return;
+    }
+  }
+  const UnitSet& inhibited = context_.get_history().settings.back()->settings.inhibited_units;
+  std::erase_if(announced_orders_, [&](const auto& item) {
+    return std::chrono::abs(now - item.second) > timing::table_life;
+  });
+  const TimePoint announced_at = announced_orders_.try_emplace(batch.statement, now).first->second;
+  for (auto [substation, part] : batch.parts) {
+    if (std::ranges::all_of(part.units,
+                            [&, issued_at = part.issued_at](UnitId unit) {
+                              return has_operated(unit, issued_at);
+                            }) ||
+        std::ranges::find_first_of(part.units, inhibited) != part.units.end()) {
+      continue;
+    }
+    if (signatures) {
+      part.certificate->signatures = *signatures;
+    } else {
+      part.certificate.reset();
+    }
+    for (const NodeId detector : list_notified_detectors(context_.model, part)) {
+      queue_.push_back({Destination::to_node(detector), part});
+    }
+    // A detector that has missed the order reports a loss, for which load is shed.
+    if (!part.commanded_losses || now >= announced_at + timing::arrival_bound) {
+      queue_.push_back({Destination::to_node({Role::substation, substation}), std::move(part)});
+    }
   }
 }
 

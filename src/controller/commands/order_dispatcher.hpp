@@ -43,6 +43,9 @@ class OrderDispatcher {
   bool confirm_current_state(TimePoint now);
   bool has_started(TimePoint issued_at, Duration follower_delay, TimePoint now) const;
   void queue_trip_orders(TimePoint now);
+  bool has_operated(ActuatorId actuator, TimePoint issued_at) const;
+  /// The detectors that monitor a unit get its order one round before its substation does.
+  void queue_unit_parts(const OrderBatch& batch, TimePoint now);
   void announce_manual_sheds(TimePoint now);
   void queue_close_orders(TimePoint now);
   /// Withdraws the unexpired close orders for feeders that are no longer to close.
@@ -67,6 +70,8 @@ class OrderDispatcher {
   std::deque<OutgoingMessage> queue_;
   /// When each feeder was last ordered to close, until that order has expired.
   std::map<FeederId, TimePoint> close_orders_;
+  /// By statement: when each recent order with units was first sent.
+  std::map<Bytes, TimePoint> announced_orders_;
   RateLimit trip_rounds_{250ms};
   RateLimit close_rounds_{250ms};
   RateLimit withdrawal_rounds_{100ms};

@@ -52,10 +52,13 @@ CommandResult decide_cancellation(const History& history, std::uint64_t command_
 CommandResult decide_clearance(const ControllerContext& context,
                                const ClearBreakerFailures& clearance) {
   const BreakerFailures failures = context.state.list_breaker_failures();
-  for (const FeederId feeder : clearance.feeders) {
-    if (!failures.contains(feeder)) {
-      return refuse(fmt::format("feeder {} ({}) has no breaker failure; nothing was cleared",
-                                feeder, context.model.feeders[feeder].name));
+  for (const ActuatorId actuator : clearance.actuators) {
+    if (!failures.contains(actuator)) {
+      return refuse(fmt::format(
+          "{} ({}) has no breaker failure; nothing was cleared", to_string(actuator),
+          actuator.is_unit()
+              ? context.model.substations[get_actuator_substation(context.model, actuator)].name
+              : context.model.feeders[actuator.index].name));
     }
   }
   return {};
@@ -99,8 +102,9 @@ void validate_request(const GridModel& model, const OperatorRequest& request) {
     check_index("zone", restoration->zone, model.zones.size());
     validate_named_feeders(model, *restoration);
   } else if (const auto* const clearance = std::get_if<ClearBreakerFailures>(&command)) {
-    for (const FeederId feeder : clearance->feeders) {
-      check_index("feeders", feeder, model.feeders.size());
+    for (const ActuatorId actuator : clearance->actuators) {
+      check_index(actuator.is_unit() ? "units" : "feeders", actuator.index,
+                  actuator.is_unit() ? model.generators.size() : model.feeders.size());
     }
   } else if (const auto* const acknowledgement = std::get_if<AcknowledgeAlarm>(&command)) {
     check_text("alarm_key", acknowledgement->alarm_key, 1, max_name_size);

@@ -10,7 +10,6 @@
 #include "controller/daemon/first_model.hpp"
 #include "field/daemon/daemon_program.hpp"
 #include "grid/grid_file.hpp"
-#include "grid/trippable_units.hpp"
 
 namespace ras {
 namespace {
@@ -38,7 +37,6 @@ StoredTable load_provisioned_default(const GridModel& model, const std::filesyst
 
 ControllerSetup load_controller_setup(const ControllerConfig& config) {
   const auto model = std::make_shared<const GridModel>(load_grid(config.grid_path));
-  reject_trippable_units(*model, config.grid_path.string());
   const auto deployed_path = config.grid_path.parent_path() / file_names::deployed_model;
   std::random_device entropy;
   ControllerSetup setup{

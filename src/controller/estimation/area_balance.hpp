@@ -36,7 +36,7 @@ double estimate_load_drift(const GridReadings& before, const GridReadings& after
 struct ReadingComparison {
   const GridReadings& before;
   GridReadings after;
-  /// Those lost before or in the episode, and whether the relay has shown each to be still out.
+  /// Those lost or commanded before or in the episode, and whether each is known to be out.
   std::map<std::uint32_t, bool> lost_generators;
   double load_drift = 0;
   double pickup_mw_per_participation = 0;

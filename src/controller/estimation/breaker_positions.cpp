@@ -18,30 +18,30 @@ std::array<PointId, 2> get_element_bays(const GridModel& model, PointId point) {
   return {point, point};
 }
 
-float BreakerPositions::get_last_load_mw(FeederId feeder) const {
-  const PointRecord& point = get_point(feeder);
+float BreakerPositions::get_last_load_mw(ActuatorId actuator) const {
+  const PointRecord& point = get_point(actuator);
   return point.is_closed && (point.value != 0 || !point.fault)
              ? point.value
              : point.value_before_opening.value_or(0);
 }
 
-TimePoint BreakerPositions::get_last_closed_time(FeederId feeder, TimePoint now) const {
-  const PointRecord& point = get_point(feeder);
+TimePoint BreakerPositions::get_last_closed_time(ActuatorId actuator, TimePoint now) const {
+  const PointRecord& point = get_point(actuator);
   return std::min(point.is_closed ? now : point.reclosed_at, point.closed_at);
 }
 
-bool BreakerPositions::was_closed_since(FeederId feeder, TimePoint since) const {
-  const PointRecord& point = get_point(feeder);
-  return is_shown_closed(feeder, since) || std::min(point.reclosed_at, point.closed_at) >= since;
+bool BreakerPositions::was_closed_since(ActuatorId actuator, TimePoint since) const {
+  const PointRecord& point = get_point(actuator);
+  return is_shown_closed(actuator, since) || std::min(point.reclosed_at, point.closed_at) >= since;
 }
 
-bool BreakerPositions::has_opened_since(FeederId feeder, TimePoint since) const {
-  return has_point_opened_since(get_point(feeder), since);
+bool BreakerPositions::has_opened_since(ActuatorId actuator, TimePoint since) const {
+  return has_point_opened_since(get_point(actuator), since);
 }
 
-bool BreakerPositions::has_interrupted_load_since(FeederId feeder, TimePoint since) const {
-  const PointRecord& point = get_point(feeder);
-  return (point.opened_at >= since || is_shown_open(feeder, since)) &&
+bool BreakerPositions::has_interrupted_load_since(ActuatorId actuator, TimePoint since) const {
+  const PointRecord& point = get_point(actuator);
+  return (point.opened_at >= since || is_shown_open(actuator, since)) &&
          std::abs(point.open_value) <= EstimatorParameters::max_idle_share * point.scale;
 }
 

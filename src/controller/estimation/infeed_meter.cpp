@@ -89,6 +89,20 @@ std::map<std::uint32_t, bool> list_lost_generators(const ControllerContext& cont
           context.estimator.elements.is_reported_open(id, settled_at);
     }
   }
+  for (const EventPointer& event : context.get_history().events | std::views::reverse) {
+    if (event->get_comparable_time() < baseline.taken_at) {
+      break;
+    }
+    for (const UnitOutputs* const units : {&event->entry.units, &event->makeup_units}) {
+      for (const UnitId unit : std::views::keys(*units)) {
+        if (!event->record.id.is_test) {
+          const auto trip = context.estimator.openings.find_trip_record(unit, baseline.taken_at);
+          lost_generators[get_generator_index(unit)] |=
+              trip && trip->outcome == TripOutcome::tripped;
+        }
+      }
+    }
+  }
   return lost_generators;
 }
 

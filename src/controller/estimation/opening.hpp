@@ -55,7 +55,7 @@ struct Opening {
   }
 };
 
-/// The latest instruction to open one feeder. No breaker is commanded for it after expires_at.
+/// The latest instruction to open one breaker. No breaker is commanded for it after expires_at.
 struct FeederCommand {
   TimePoint issued_at{};
   TimePoint expires_at{};
@@ -65,6 +65,16 @@ struct FeederCommand {
   bool has_outcome(TripOutcome outcome) const {
     return confirmation && confirmation->outcome == outcome;
   }
+};
+
+/// What has become of a unit since it was commanded. Its state is never false_contact.
+struct UnitOpening {
+  OpeningState state = OpeningState::closed;
+  FeederCommand command;
+  /// What the command has removed or can still remove; for a failed one, what it has left.
+  double output_mw = 0;
+  /// False for a unit that the episode's entry does not have.
+  bool is_in_entry = false;
 };
 
 /// The commands with one purpose.

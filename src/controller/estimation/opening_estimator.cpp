@@ -23,7 +23,7 @@ void OpeningEstimator::record_trip(const TripRecord& trip, bool is_committed, Ti
   if ((trip.event && trip.event->is_test) || (!is_committed && !std::get<0>(get_rank(added)))) {
     return;
   }
-  KnownTrip& known = trips_.try_emplace(trip.actuator.get_feeder(), added).first->second;
+  KnownTrip& known = trips_.try_emplace(trip.actuator, added).first->second;
   if (get_rank(added) >= get_rank(known)) {
     known = added;
   }
@@ -34,15 +34,17 @@ void OpeningEstimator::load_stored_trips(TimePoint now) {
     record_trip(trip, true, now);
   }
   for (const EventPointer& event : state_.get_history().events) {
-    for (const StoredTrip& stored : event->trips) {
-      record_trip(stored.trip, true, now);
+    for (const auto* const trips : {&event->trips, &event->unit_trips}) {
+      for (const StoredTrip& stored : *trips) {
+        record_trip(stored.trip, true, now);
+      }
     }
   }
 }
 
-const OpeningEstimator::KnownTrip* OpeningEstimator::find_trip(FeederId feeder,
+const OpeningEstimator::KnownTrip* OpeningEstimator::find_trip(ActuatorId actuator,
                                                                TimePoint since) const {
-  const auto known = trips_.find(feeder);
+  const auto known = trips_.find(actuator);
   return known != trips_.end() && known->second.trip.commanded_at >= since ? &known->second
                                                                            : nullptr;
 }
@@ -84,8 +86,8 @@ CommandedShed OpeningEstimator::collect_standing_commands(
       command = make_confirmed_command(trip);
     }
   };
-  for (const auto& [feeder, known] : trips_) {
-    if (!known.is_committed) {
+  for (const auto& [actuator, known] : trips_) {
+    if (!known.is_committed && actuator.is_feeder()) {
       add_uncommitted_trip(known.trip);
     }
   }
@@ -201,23 +203,23 @@ std::vector<Opening> OpeningEstimator::list_uncommanded_openings(
 }
 
 RecordBreakerHealth OpeningEstimator::find_health_changes(TimePoint now) const {
-  const auto has_worked_since = [&](FeederId feeder, TimePoint failed_at) {
-    const KnownTrip* const known = find_trip(feeder, failed_at);
+  const auto has_worked_since = [&](ActuatorId actuator, TimePoint failed_at) {
+    const KnownTrip* const known = find_trip(actuator, failed_at);
     return (known != nullptr && known->trip.outcome == TripOutcome::tripped) ||
-           breakers_.has_interrupted_load_since(feeder, failed_at);
+           breakers_.has_interrupted_load_since(actuator, failed_at);
   };
   RecordBreakerHealth changes;
-  const auto add_failure = [&](FeederId feeder, TimePoint failed_at) {
-    if (state_.get_orders().breaker_health.is_new_failure(feeder, failed_at) &&
-        !has_worked_since(feeder, failed_at)) {
-      changes.failed_at[feeder] = failed_at;
+  const auto add_failure = [&](ActuatorId actuator, TimePoint failed_at) {
+    if (state_.get_orders().breaker_health.is_new_failure(actuator, failed_at) &&
+        !has_worked_since(actuator, failed_at)) {
+      changes.failed_at[actuator] = failed_at;
     }
   };
-  for (const auto& [feeder, known] : trips_) {
+  for (const auto& [actuator, known] : trips_) {
     // A breaker that is reported to have failed can still open until its command ends.
     if (known.trip.outcome == TripOutcome::breaker_failed &&
         now > known.trip.commanded_at + timing::event_life + parameters_.opening_timeout) {
-      add_failure(feeder, known.trip.commanded_at);
+      add_failure(actuator, known.trip.commanded_at);
     }
   }
   for (const Opening& opening : list_openings(now)) {
@@ -226,17 +228,22 @@ RecordBreakerHealth OpeningEstimator::find_health_changes(TimePoint now) const {
                   breakers_.get_opening_time(opening.feeder) + parameters_.max_meter_lag);
     }
   }
-  for (const auto& [feeder, failed_at] : state_.list_breaker_failures()) {
-    if (has_worked_since(feeder, failed_at)) {
-      changes.cleared_at[feeder] = failed_at;
+  for (const auto& [actuator, failed_at] : state_.list_breaker_failures()) {
+    if (has_worked_since(actuator, failed_at)) {
+      changes.cleared_at[actuator] = failed_at;
+    }
+  }
+  for (const auto& [unit, trip] : state_.get_orders().tripped_units) {
+    if (has_unit_returned(trip)) {
+      changes.returned_units[unit] = trip.commanded_at;
     }
   }
   return changes;
 }
 
-std::optional<TripRecord> OpeningEstimator::find_trip_record(FeederId feeder,
+std::optional<TripRecord> OpeningEstimator::find_trip_record(ActuatorId actuator,
                                                              TimePoint since) const {
-  const KnownTrip* const known = find_trip(feeder, since);
+  const KnownTrip* const known = find_trip(actuator, since);
   return known != nullptr ? std::optional(known->trip) : std::nullopt;
 }
 

@@ -48,8 +48,14 @@ class OpeningEstimator {
   /// failed if its substation reports that or its contact is false, until it interrupts its load.
   RecordBreakerHealth find_health_changes(TimePoint now) const;
 
+  /// One for each unit of the episode's entry or of its replacements, or that has a trip in it.
+  std::map<UnitId, UnitOpening> estimate_units(std::span<const EventPointer> episode,
+                                               TimePoint now) const;
+  /// The latest trip of each unit that the scheme has opened, and that has not closed since.
+  std::map<UnitId, TripRecord> list_tripped_units() const;
+
   /// The substation's latest record, if that is of a command at or after the time.
-  std::optional<TripRecord> find_trip_record(FeederId feeder, TimePoint since) const;
+  std::optional<TripRecord> find_trip_record(ActuatorId actuator, TimePoint since) const;
   /// Whether a feeder of unknown load is proven to be open by a trip that the history lacks, as
   /// after a restore from backup.
   bool has_unstored_trip() const;
@@ -61,11 +67,11 @@ class OpeningEstimator {
   };
 
   // opening_estimator.cpp: the answers.
-  const PointRecord& get_point(FeederId feeder) const {
-    return *telemetry_.find_point({PointKind::feeder, feeder});
+  const PointRecord& get_point(ActuatorId actuator) const {
+    return *telemetry_.find_point(ras::get_point(actuator));
   }
-  /// The feeder's latest record, if it was commanded at or after the time; otherwise null.
-  const KnownTrip* find_trip(FeederId feeder, TimePoint since) const;
+  /// The actuator's latest record, if it was commanded at or after the time; otherwise null.
+  const KnownTrip* find_trip(ActuatorId actuator, TimePoint since) const;
   /// The shed's command to the feeder, if it was live after the time and after the breaker's latest
   /// reclose; otherwise null.
   const FeederCommand* find_live_command(const CommandedShed& shed, FeederId feeder,
@@ -74,24 +80,29 @@ class OpeningEstimator {
   CommandedShed collect_standing_commands(std::span<const TripRecord> reported_trips) const;
 
   // opening_transitions.cpp: the state of one command.
+  OpeningState estimate_state(ActuatorId actuator, const FeederCommand& command, bool is_preempted,
+                              TimePoint now) const;
   /// is_preempted: another command has opened the breaker.
   Opening estimate_command(FeederId feeder, const FeederCommand& command, bool is_preempted,
                            std::optional<double> table_mw, TimePoint now) const;
   void refute_false_contacts(std::span<Opening> openings) const;
-  bool has_reclosed(FeederId feeder, const FeederCommand& command) const;
-  bool is_result_pending(FeederId feeder, const FeederCommand& command, TimePoint now) const;
-  bool is_shown_failed(FeederId feeder, const FeederCommand& command) const;
+  bool has_reclosed(ActuatorId actuator, const FeederCommand& command) const;
+  bool is_result_pending(ActuatorId actuator, const FeederCommand& command, TimePoint now) const;
+  bool is_shown_failed(ActuatorId actuator, const FeederCommand& command) const;
   /// The feeder's load just before it opened. trip may be null.
   PowerBounds estimate_load(FeederId feeder, bool is_opening_seen, const TripRecord* trip,
                             std::optional<double> table_mw, TimePoint now) const;
+
+  // unit_openings.cpp.
+  bool has_unit_returned(const TripRecord& trip) const;
 
   const EstimatorParameters& parameters_;
   const TelemetryStore& telemetry_;
   const ReplicatedState& state_;
   const NodeLiveness& nodes_;
   const BreakerPositions& breakers_;
-  /// The latest record of each feeder. Of one command's two, the opening outranks the failure.
-  std::map<FeederId, KnownTrip> trips_;
+  /// The latest record of each actuator. Of one command's two, the opening outranks the failure.
+  std::map<ActuatorId, KnownTrip> trips_;
 };
 
 }  // namespace ras

@@ -6,6 +6,18 @@
 
 namespace ras {
 
+OpeningState OpeningEstimator::estimate_state(ActuatorId actuator, const FeederCommand& command,
+                                              bool is_preempted, TimePoint now) const {
+  if (command.has_outcome(TripOutcome::tripped) ||
+      (breakers_.has_opened_since(actuator, command.issued_at) && !is_preempted)) {
+    return has_reclosed(actuator, command) ? OpeningState::reclosed : OpeningState::open;
+  }
+  if (is_result_pending(actuator, command, now)) {
+    return OpeningState::commanded;
+  }
+  return is_shown_failed(actuator, command) ? OpeningState::failed : OpeningState::unknown;
+}
+
 Opening OpeningEstimator::estimate_command(FeederId feeder, const FeederCommand& command,
                                            bool is_preempted, std::optional<double> table_mw,
                                            TimePoint now) const {
@@ -18,13 +30,9 @@ Opening OpeningEstimator::estimate_command(FeederId feeder, const FeederCommand&
                   .event = trip != nullptr ? trip->event : std::nullopt,
                   .opened_at = is_opening_seen ? point.opened_at : command.issued_at,
                   .removed = {std::min(0.0, expected_mw), std::max(0.0, expected_mw)}};
-  if (command.has_outcome(TripOutcome::tripped) || (is_opening_seen && !is_preempted)) {
-    opening.state = has_reclosed(feeder, command) ? OpeningState::reclosed : OpeningState::open;
+  opening.state = estimate_state(feeder, command, is_preempted, now);
+  if (opening.has_opened()) {
     opening.removed = estimate_load(feeder, is_opening_seen, trip, table_mw, now);
-  } else if (is_result_pending(feeder, command, now)) {
-    opening.state = OpeningState::commanded;
-  } else {
-    opening.state = is_shown_failed(feeder, command) ? OpeningState::failed : OpeningState::unknown;
   }
   if (opening.state == OpeningState::failed) {
     opening.removed = {};
@@ -47,28 +55,28 @@ void OpeningEstimator::refute_false_contacts(std::span<Opening> openings) const 
   }
 }
 
-bool OpeningEstimator::has_reclosed(FeederId feeder, const FeederCommand& command) const {
-  const PointRecord& point = get_point(feeder);
+bool OpeningEstimator::has_reclosed(ActuatorId actuator, const FeederCommand& command) const {
+  const PointRecord& point = get_point(actuator);
   return (point.is_closed && point.opened_at >= command.issued_at) ||
-         breakers_.was_closed_since(feeder, command.expires_at);
+         breakers_.was_closed_since(actuator, command.expires_at);
 }
 
-bool OpeningEstimator::is_result_pending(FeederId feeder, const FeederCommand& command,
+bool OpeningEstimator::is_result_pending(ActuatorId actuator, const FeederCommand& command,
                                          TimePoint now) const {
   // After a gap, a position is evidence only once the rest of the state has been reported too.
-  const TimePoint resumed_at = nodes_.get_resumption_time(get_point(feeder).substation);
+  const TimePoint resumed_at = nodes_.get_resumption_time(get_point(actuator).substation);
   const bool is_catching_up = resumed_at > command.issued_at + parameters_.min_restoration_time &&
                               now < resumed_at + timing::telemetry_period;
   // A breaker that is reported to have failed can still open until its command ends.
   const TimePoint opened_by = command.expires_at + timing::breaker_time;
   const bool may_open_late = command.has_outcome(TripOutcome::breaker_failed) &&
                              now < opened_by + timing::get_settings().max_delay &&
-                             !breakers_.is_shown_closed(feeder, opened_by);
+                             !breakers_.is_shown_closed(actuator, opened_by);
   return now < command.expires_at || is_catching_up || may_open_late;
 }
 
-bool OpeningEstimator::is_shown_failed(FeederId feeder, const FeederCommand& command) const {
-  if (const PointRecord& point = get_point(feeder); !point.is_closed) {
+bool OpeningEstimator::is_shown_failed(ActuatorId actuator, const FeederCommand& command) const {
+  if (const PointRecord& point = get_point(actuator); !point.is_closed) {
     // A change of position is sent at once, so a substation that is heard has reported it.
     return telemetry_.get_last_updated(point.substation) >= command.expires_at;
   }
@@ -76,7 +84,7 @@ bool OpeningEstimator::is_shown_failed(FeederId feeder, const FeederCommand& com
   const TimePoint commanded_at = command.has_outcome(TripOutcome::breaker_failed)
                                      ? command.confirmation->commanded_at
                                      : command.expires_at;
-  return breakers_.is_shown_closed(feeder, commanded_at + parameters_.opening_timeout);
+  return breakers_.is_shown_closed(actuator, commanded_at + parameters_.opening_timeout);
 }
 
 PowerBounds OpeningEstimator::estimate_load(FeederId feeder, bool is_opening_seen,

@@ -1,5 +1,7 @@
 #include "controller/estimation/state_estimator.hpp"
 
+#include "controller/estimation/unsettled_losses.hpp"
+
 namespace ras {
 
 GridSnapshot StateEstimator::take_snapshot(TimePoint now) const {
@@ -15,10 +17,27 @@ GridSnapshot StateEstimator::take_snapshot(TimePoint now) const {
       state.max_mw = float(opening.removed.upper_mw);
     }
   }
-  for (const auto& [feeder, failed_at] : state_.list_breaker_failures()) {
-    snapshot.feeders[feeder].has_failed_breaker = true;
+  apply_unit_states(snapshot);
+  for (const auto& [actuator, failed_at] : state_.list_breaker_failures()) {
+    (actuator.is_unit() ? snapshot.generators : snapshot.feeders)[actuator.index]
+        .has_failed_breaker = true;
   }
   return snapshot;
+}
+
+void StateEstimator::apply_unit_states(GridSnapshot& snapshot) const {
+  for (const TrippableUnit& unit : telemetry_.get_model().trippable_units) {
+    const PointRecord& point = *telemetry_.find_point(get_point(unit.generator));
+    // A substation reports a generator before its files have the command for it.
+    snapshot.generators[get_generator_index(unit.generator)].is_sheddable &=
+        !point.is_from_ems &&
+        telemetry_.get_equipment_state(point.substation) == EquipmentState::current;
+  }
+  for (const auto& [unit, trip] : openings.list_tripped_units()) {
+    if (trip.commanded_at <= snapshot.time) {
+      apply_unit_trip(unit, trip.commanded_at, snapshot);
+    }
+  }
 }
 
 bool StateEstimator::has_current_position(FeederId feeder, TimePoint now) const {

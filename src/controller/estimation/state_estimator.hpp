@@ -27,7 +27,7 @@ struct StateEstimator {
 
   /// The screened telemetry, with what the openings add to it: the load of each shed feeder, the
   /// false contacts, the failed breakers, and the commanded feeders that may be open and so cannot
-  /// be shed.
+  /// be shed, and the units that have tripped.
   GridSnapshot take_snapshot(TimePoint now) const;
   /// Opens the feeders whose trips are confirmed and whose telemetry is from before that. Their
   /// load would show an overload that the trips have relieved.
@@ -42,6 +42,8 @@ struct StateEstimator {
   OpeningEstimator openings;
 
  private:
+  /// Opens the units whose trip only a record shows, and marks those that cannot be commanded.
+  void apply_unit_states(GridSnapshot& snapshot) const;
   const TelemetryStore& telemetry_;
   const ReplicatedState& state_;
 };

@@ -16,6 +16,12 @@ std::vector<double> list_lost_powers_mw(const GridModel& model, const History& h
   }
   for (const EventPointer& event : history.events) {
     const EventRecord& record = event->record;
+    for (const StoredTrip& stored : event->unit_trips) {
+      if (double& max_mw = lost_mw[stored.trip.actuator.index];
+          !record.id.is_test && stored.trip.outcome == TripOutcome::tripped) {
+        max_mw = std::max<double>(max_mw, stored.trip.load_mw);
+      }
+    }
     const Contingency& contingency = model.contingencies[record.id.contingency];
     if (!record.id.is_test && !contingency.is_retired &&
         contingency.kind != ContingencyKind::line) {

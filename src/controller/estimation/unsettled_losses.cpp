@@ -25,12 +25,27 @@ std::vector<UnsettledLoss> list_unsettled_losses(const ControllerContext& contex
     }
     if (const EventPrefix prefix = log.find_prefix(event);
         prefix.table.version != default_version) {
-      loss.targets = compute_event_targets(log, prefix, context.get_history(),
-                                           context.state.get_decoded_tables())
-                         .feeders;
+      PrefixEntry targets = compute_event_targets(log, prefix, context.get_history(),
+                                                  context.state.get_decoded_tables());
+      loss.targets = std::move(targets.feeders);
+      loss.units = list_unit_ids(targets.units);
     }
   }
   return losses;
+}
+
+double apply_unit_trip(UnitId unit, TimePoint tripped_at, GridSnapshot& snapshot) {
+  constexpr Duration max_nadir_delay = 5s;
+  PointState& state = snapshot.generators[get_generator_index(unit)];
+  if (!state.is_closed) {
+    return 0;
+  }
+  const double output_mw = std::exchange(state, {.is_closed = false}).mw;
+  if (snapshot.time < tripped_at + max_nadir_delay) {
+    snapshot.has_recent_loss = true;
+    snapshot.recent_imbalances.push_back({tripped_at, -output_mw});
+  }
+  return output_mw;
 }
 
 void apply_loss(const GridModel& model, const UnsettledLoss& loss, GridSnapshot& snapshot) {
@@ -66,6 +81,11 @@ void apply_loss(const GridModel& model, const UnsettledLoss& loss, GridSnapshot&
         return known.contingency == loss.contingency;
       })) {
     snapshot.recent_imbalances.push_back({snapshot.time, -deficit_mw, loss.contingency});
+  }
+  for (const UnitId unit : loss.units) {
+    const double output_mw = apply_unit_trip(unit, snapshot.time, snapshot);
+    deficit_mw += output_mw;
+    snapshot.storm_units_mw.try_emplace(unit, output_mw);
   }
   dispatch_load(model, deficit_mw, snapshot);
 }

@@ -54,23 +54,31 @@ std::vector<Point> compute_measurements(const GridModel& grid, const ComputedTab
                                         std::span<const ContingencyId> inactive) {
   std::vector<double> zone_mw(grid.zones.size());
   std::vector<float> contingency_mw(grid.contingencies.size());
+  std::vector<float> contingency_unit_mw(grid.contingencies.size());
+  double unit_mw = 0;
   if (!computed.details.contingencies.empty()) {
     const ArmedLoad armed = compute_armed_load(grid, computed, matrix, inactive);
     zone_mw = armed.zone_mw;
+    unit_mw = sum_outputs_mw(armed.units);
     for (ContingencyId index = 0; index < contingency_mw.size(); ++index) {
       if (armed.is_armed[index]) {
         contingency_mw[index] = computed.details.contingencies.at(index).armed_mw;
+        contingency_unit_mw[index] = computed.details.contingencies.at(index).unit_mw;
       }
     }
   }
   std::vector<Point> points = {
       {addresses::armed_mw, static_cast<float>(std::reduce(zone_mw.begin(), zone_mw.end()))},
       {addresses::import_mw, computed.details.import_mw}};
+  points.push_back({addresses::armed_unit_mw, static_cast<float>(unit_mw)});
   for (ZoneId zone = 0; zone < zone_mw.size(); ++zone) {
     points.push_back({addresses::first_zone_armed_mw + zone, static_cast<float>(zone_mw[zone])});
   }
   for (ContingencyId index = 0; index < contingency_mw.size(); ++index) {
     points.push_back({addresses::first_contingency_armed_mw + index, contingency_mw[index]});
+  }
+  for (ContingencyId index = 0; index < contingency_mw.size(); ++index) {
+    points.push_back({addresses::first_contingency_unit_mw + index, contingency_unit_mw[index]});
   }
   return points;
 }
@@ -107,6 +115,7 @@ std::vector<Point> SchemePoints::list_points(const ControllerView& view) {
   append_alarms(view, addresses::first_field_alarm, "node_", field_alarm_names, points);
   event_points_.append_points(view, table, get_history_quality(view), points);
   append_protection(view, points);
+  unit_points_.append_points(view, get_history_quality(view), points);
   feeder_points_.append_points(view, get_history_quality(view), points);
   return points;
 }
@@ -151,6 +160,7 @@ std::vector<Point> SchemePoints::list_measurements(const ControllerView& view,
 
 std::vector<Point> SchemePoints::take_changes() {
   std::vector<Point> changes = event_points_.take_changes();
+  std::ranges::copy(unit_points_.take_changes(), std::back_inserter(changes));
   std::ranges::copy(feeder_points_.take_changes(), std::back_inserter(changes));
   return changes;
 }

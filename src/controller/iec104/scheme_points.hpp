@@ -3,7 +3,7 @@
 #include "arming/reporting/arming_matrix.hpp"
 #include "controller/controller_view.hpp"
 #include "controller/iec104/event_points.hpp"
-#include "controller/iec104/feeder_points.hpp"
+#include "controller/iec104/trip_points.hpp"
 
 namespace ras::iec104 {
 
@@ -16,6 +16,7 @@ inline constexpr ObjectAddress import_limit_age_s = 4;
 inline constexpr ObjectAddress import_constraint_kind = 5;
 inline constexpr ObjectAddress import_constraint_contingency = 6;
 inline constexpr ObjectAddress import_constraint_branch = 7;
+inline constexpr ObjectAddress armed_unit_mw = 8;
 inline constexpr ObjectAddress is_armed = 100;
 inline constexpr ObjectAddress is_episode_open = 101;
 inline constexpr ObjectAddress has_alarm = 102;
@@ -26,6 +27,8 @@ inline constexpr ObjectAddress first_zone_armed_mw = 10'000;
 inline constexpr ObjectAddress first_contingency_armed_mw = 100'000;
 inline constexpr ObjectAddress first_contingency_event = 200'000;
 inline constexpr ObjectAddress first_contingency_unprotected = 300'000;
+inline constexpr ObjectAddress first_contingency_unit_mw = 400'000;
+inline constexpr ObjectAddress first_unit_tripped = 500'000;
 inline constexpr ObjectAddress first_feeder_shed = 1'000'000;
 }  // namespace addresses
 
@@ -35,7 +38,7 @@ class SchemePoints {
   /// Returns every point of the model in force, in one order. A point's time is that of its trip,
   /// event, alarm or table, and otherwise the view's.
   std::vector<Point> list_points(const ControllerView& view);
-  /// The events' and the feeders' changes up to the last call of list_points.
+  /// The events' and the actuators' changes up to the last call of list_points.
   std::vector<Point> take_changes();
 
  private:
@@ -50,7 +53,8 @@ class SchemePoints {
   std::vector<ContingencyId> inactive_contingencies_;
   std::vector<Point> measurements_;
   EventPoints event_points_{addresses::first_contingency_event};
-  FeederPoints feeder_points_{addresses::first_feeder_shed};
+  TripPoints unit_points_{ActuatorKind::unit, addresses::first_unit_tripped};
+  TripPoints feeder_points_{ActuatorKind::feeder, addresses::first_feeder_shed};
 };
 
 }  // namespace ras::iec104

@@ -2,27 +2,28 @@
 
 #include <map>
 
+#include "base/actuator.hpp"
 #include "base/time.hpp"
 #include "grid/grid_model.hpp"
 
 namespace ras {
 
-/// By feeder: when its breaker last failed to open.
-using BreakerFailures = std::map<FeederId, TimePoint>;
+/// By actuator: when its breaker last failed to open.
+using BreakerFailures = std::map<ActuatorId, TimePoint>;
 
 /// The breakers that have failed to open, and have not been cleared since. The result is the same
 /// in whatever order failures and clearances are recorded.
 class BreakerHealth {
  public:
-  void record_failure(FeederId feeder, TimePoint time);
+  void record_failure(ActuatorId actuator, TimePoint time);
   /// Clears the failures up to the time.
-  void record_clearance(FeederId feeder, TimePoint time);
+  void record_clearance(ActuatorId actuator, TimePoint time);
   /// Moves every later time to limit. A breaker that has failed stays so.
   void limit_times(TimePoint limit);
 
   /// Whether a failure at the time is neither recorded nor cleared.
-  bool is_new_failure(FeederId feeder, TimePoint time) const;
-  /// Without retired feeders.
+  bool is_new_failure(ActuatorId actuator, TimePoint time) const;
+  /// Without retired actuators.
   BreakerFailures list_failures(const GridModel& model) const;
 
   RAS_FIELDS(entries_)
@@ -36,7 +37,7 @@ class BreakerHealth {
     RAS_FIELDS(failed_at, cleared_at)
   };
 
-  std::map<FeederId, Entry> entries_;
+  std::map<ActuatorId, Entry> entries_;
 };
 
 }  // namespace ras

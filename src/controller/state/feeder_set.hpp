@@ -1,6 +1,6 @@
 #pragma once
 
-// Operations on lists of feeders in ascending order without repeats.
+// Operations on lists of feeders or units in ascending order without repeats.
 
 #include <algorithm>
 #include <iterator>
@@ -8,12 +8,19 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "base/unit_id.hpp"
 
 namespace ras {
 
 inline std::vector<FeederId> unite_feeders(std::span<const FeederId> first,
                                            std::span<const FeederId> second) {
   std::vector<FeederId> result;
+  std::ranges::set_union(first, second, std::back_inserter(result));
+  return result;
+}
+
+inline UnitSet unite_units(const UnitSet& first, const UnitSet& second) {
+  UnitSet result;
   std::ranges::set_union(first, second, std::back_inserter(result));
   return result;
 }

@@ -10,6 +10,7 @@
 
 #include "base/ids.hpp"
 #include "base/time.hpp"
+#include "base/unit_id.hpp"
 #include "scheme/protocol/breaker_opening.hpp"
 
 namespace ras {
@@ -54,11 +55,15 @@ struct CommandOutcome {
   /// Those of failed_feeders that need a confirmation, and those that need to be forced.
   std::vector<FeederId> unproven_feeders;
   std::vector<FeederId> oversized_feeders;
+  /// A functional test only.
+  UnitSet operated_units;
+  UnitSet failed_units;
+  UnitSet unconfirmed_units;
 
   bool operator==(const CommandOutcome&) const = default;
   RAS_FIELDS(state, message, actual_mw, operated_feeders, failed_feeders, unconfirmed_feeders,
              jammed_feeders, expires_at, wait_reason, stop_reason, unproven_feeders,
-             oversized_feeders)
+             oversized_feeders, operated_units, failed_units, unconfirmed_units)
 };
 
 struct FieldCommand {

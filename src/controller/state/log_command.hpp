@@ -34,8 +34,10 @@ struct RecordTrips {
   std::map<EventId, std::vector<FeederId>> open_targets;
   /// From format level 1. One whose loss is neither stored nor in events is ignored.
   std::vector<NodeStatement> statements;
+  /// Added to StoredEvent::open_units.
+  std::map<EventId, UnitSet> open_units;
 
-  RAS_FIELDS(events, trips, unverified_events, proposed_at, open_targets, statements)
+  RAS_FIELDS(events, trips, unverified_events, proposed_at, open_targets, statements, open_units)
 };
 
 /// An episode's verdict, a further order of a manual shed, or at level_0 a loop's order.
@@ -51,9 +53,12 @@ struct CommitMakeup {
   /// so that two plans for one shortfall cannot both take effect.
   std::optional<TimePoint> previous_order_at;
   double deferred_mw = 0;
+  UnitSet excluded_units;
+  bool is_unit_relief_sufficient = true;
 
   RAS_FIELDS(expected_feeder_count, excluded_feeders, order, is_sufficient, removed_field,
-             removed_field, previous_order_at, deferred_mw)
+             removed_field, previous_order_at, deferred_mw, excluded_units,
+             is_unit_relief_sufficient)
 };
 
 /// Corrections of the shed ledger, from telemetry and the substations' heartbeats.
@@ -113,10 +118,15 @@ struct RaiseFormatLevel {
 
 /// What the leader's estimator has found; see BreakerHealth.
 struct RecordBreakerHealth {
-  std::map<FeederId, TimePoint> failed_at;
-  std::map<FeederId, TimePoint> cleared_at;
+  std::map<ActuatorId, TimePoint> failed_at;
+  std::map<ActuatorId, TimePoint> cleared_at;
+  /// The units that have closed again since the trip with this TripRecord::commanded_at.
+  std::map<UnitId, TimePoint> returned_units;
 
-  RAS_FIELDS(failed_at, cleared_at)
+  bool is_empty() const {
+    return failed_at.empty() && cleared_at.empty() && returned_units.empty();
+  }
+  RAS_FIELDS(failed_at, cleared_at, returned_units)
 };
 
 struct CommitLoopAction {

@@ -1,10 +1,23 @@
 #pragma once
 
+#include "controller/state/unit_outputs.hpp"
 #include "scheme/protocol/messages.hpp"
 
 namespace ras {
 
-/// Feeders to open on the controllers' initiative: a loop's action or a manual shed.
+/// The units that replace an episode's failed ones.
+struct UnitOrder {
+  /// The episode's latest event, which their trips name.
+  EventRecord event;
+  /// With their measured outputs.
+  UnitOutputs units;
+  /// The contingencies whose whole supply they are.
+  std::vector<ContingencyId> commanded_losses;
+
+  RAS_FIELDS(event, units, commanded_losses)
+};
+
+/// Breakers to open on the controllers' initiative: a loop's action or a manual shed.
 struct TripOrder {
   TripCause cause = TripCause::makeup;
   std::vector<FeederId> feeders;
@@ -20,12 +33,17 @@ struct TripOrder {
   float min_frequency_hz = 0;
   /// Of a replacement: the latest event of the episode whose commands have failed.
   std::optional<EventId> replaced_event;
+  /// Only in a replacement, from format level 1.
+  std::optional<UnitOrder> unit_order;
+
+  UnitSet list_units() const { return unit_order ? list_unit_ids(unit_order->units) : UnitSet{}; }
+  bool is_empty() const { return feeders.empty() && !unit_order; }
 
   std::optional<EventId> get_replaced_event() const {
     return event ? std::optional(event->id) : replaced_event;
   }
   RAS_FIELDS(cause, feeders, issued_at, expires_at, event, version, removed_field, request_id,
-             min_frequency_hz, replaced_event)
+             min_frequency_hz, replaced_event, unit_order)
 };
 
 struct MeasuredOverload {
@@ -37,7 +55,7 @@ struct MeasuredOverload {
 };
 
 /// One order of the replacement loop (TripCause::makeup) or of the relief loop (TripCause::relief),
-/// with its evidence. Its trips name no event.
+/// with its evidence. Its feeders' trips name no event.
 struct LoopAction {
   /// From 1, in the order of their commits.
   std::uint64_t id = 0;
@@ -48,8 +66,10 @@ struct LoopAction {
   std::vector<FeederId> failed_feeders;
   /// Of a relief.
   std::vector<MeasuredOverload> overloads;
+  /// Of a replacement: those shown to be still generating.
+  UnitSet failed_units;
 
-  RAS_FIELDS(id, order, planned_mw, failed_feeders, overloads)
+  RAS_FIELDS(id, order, planned_mw, failed_feeders, overloads, failed_units)
 };
 
 /// What an operator can shed against the measured overloads that the relief loop may not relieve.

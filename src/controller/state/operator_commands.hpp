@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "arming/settings.hpp"
+#include "base/actuator.hpp"
 #include "base/bytes.hpp"
 #include "base/element_id.hpp"
 #include "base/ids.hpp"
@@ -148,9 +149,9 @@ struct FinishUpgrade {
 
 /// Returns breakers that have failed to open to ordinary use, as after their repair.
 struct ClearBreakerFailures {
-  std::vector<FeederId> feeders;
+  std::vector<ActuatorId> actuators;
 
-  RAS_FIELDS(feeders)
+  RAS_FIELDS(actuators)
 };
 
 /// The index of an alternative is stored: append only.

@@ -10,8 +10,14 @@ namespace ras {
 namespace {
 
 CarriedEvent make_carried_event(const EventRecord& event, std::vector<FeederId> feeders) {
-  return {event.id,           std::move(feeders), event.power_kw,
-          event.remaining_kw, event.witness_kw,   event.manual_shed_kw};
+  return {event.id,
+          std::move(feeders),
+          event.power_kw,
+          event.remaining_kw,
+          event.witness_kw,
+          event.manual_shed_kw,
+          {},
+          event.commanded_by};
 }
 
 void assign_carried_part(StoredEvent& event, const EventPrefix& prefix, const History& history,
@@ -38,6 +44,9 @@ void assign_carried_part(StoredEvent& event, const EventPrefix& prefix, const Hi
     event.carried_events.push_back(
         make_carried_event(prefix.events[count - 1], subtract_feeders(entry, earlier)));
     earlier = std::move(entry);
+    std::ranges::set_difference(list_entry_units(table->table, prefix.events.first(count)),
+                                list_entry_units(table->table, prefix.events.first(count - 1)),
+                                std::back_inserter(event.carried_events.back().units));
   }
 }
 
@@ -50,6 +59,15 @@ TableFinder make_table_finder(const History& history, DecodedTableCache& decoded
     const TablePointer stored = id.version == default_version ? nullptr : history.find_table(id);
     return stored ? &used_tables.emplace_back(decoded_tables.get_table(*stored))->table : nullptr;
   };
+}
+
+std::vector<ContingencyId> list_uncommanded_contingencies(std::span<const EventRecord> events) {
+  std::vector<EventRecord> uncommanded_events(events.begin(), events.end());
+  std::erase_if(uncommanded_events,
+                [](const EventRecord& event) { return event.commanded_by.has_value(); });
+  std::vector<ContingencyId> contingencies;
+  list_contingencies(uncommanded_events, contingencies);
+  return contingencies;
 }
 
 PrefixEntry compute_event_targets(const EventLog& log, const EventPrefix& prefix,
@@ -67,9 +85,14 @@ PrefixEntry compute_event_targets(const EventLog& log, const EventPrefix& prefix
     entry.table = stored->image.id;
     return entry;
   }
-  const std::vector<FeederId> feeders =
-      list_targets(log, prefix, table->table, make_table_finder(history, decoded_tables)).feeders;
-  return {stored->image.id, true, feeders, get_total_mw(table->details, feeders)};
+  const EventTargets targets =
+      list_targets(log, prefix, table->table, make_table_finder(history, decoded_tables));
+  PrefixEntry entry{stored->image.id, true, targets.feeders,
+                    get_total_mw(table->details, targets.feeders)};
+  for (const UnitId unit : targets.units) {
+    entry.units[unit] = table->details.generator_mw.at(get_generator_index(unit));
+  }
+  return entry;
 }
 
 void assign_episode(StoredEvent& event, const StoredEvent* previous, const EventLog& log,
@@ -95,8 +118,8 @@ void assign_episode(StoredEvent& event, const StoredEvent* previous, const Event
     event.deferred_mw = get_total_mw(table->details, event.entry.withheld_feeders);
     // A smaller loss gets no relief from the rule. The make-up sheds what the measured flows need.
     if (members.size() < prefix.events.size()) {
-      std::vector<ContingencyId> contingencies;
-      list_contingencies(prefix.events, contingencies);
+      const std::vector<ContingencyId> contingencies =
+          list_uncommanded_contingencies(prefix.events);
       event.entry.withheld_feeders =
           unite_feeders(event.entry.withheld_feeders,
                         subtract_feeders(get_entry(table->table, contingencies),
@@ -109,6 +132,7 @@ void assign_episode(StoredEvent& event, const StoredEvent* previous, const Event
     event.episode = previous->episode;
     event.entry.feeders = unite_feeders(previous->entry.feeders, event.entry.feeders);
     event.entry.load_mw += previous->entry.load_mw;
+    event.entry.units.insert(previous->entry.units.begin(), previous->entry.units.end());
   }
   assign_carried_part(event, prefix, history, decoded_tables);
 }

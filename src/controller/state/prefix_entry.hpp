@@ -8,6 +8,9 @@ namespace ras {
 /// Its results stay valid for as long as it exists.
 TableFinder make_table_finder(const History& history, DecodedTableCache& decoded_tables);
 
+/// list_contingencies() without the units that the scheme tripped, whose loss has no entry.
+std::vector<ContingencyId> list_uncommanded_contingencies(std::span<const EventRecord> events);
+
 /// The targets of the prefix's last event alone.
 PrefixEntry compute_event_targets(const EventLog& log, const EventPrefix& prefix,
                                   const History& history, DecodedTableCache& decoded_tables);

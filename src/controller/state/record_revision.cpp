@@ -66,7 +66,7 @@ bool may_replace_entry(const StoredEvent& stored, const StoredEvent& revised, bo
       revised.entry.table.version == stored.used_version) {
     return true;
   }
-  if (!revised.entry.is_known && !entry.feeders.empty()) {
+  if (!revised.entry.is_known && !(entry.feeders.empty() && entry.units.empty())) {
     return false;
   }
   if (revised.entry.table != entry.table && stored.used_version) {

@@ -5,6 +5,7 @@
 #include "controller/state/committed_table.hpp"
 #include "controller/state/field_command.hpp"
 #include "controller/state/operator_commands.hpp"
+#include "controller/state/unit_outputs.hpp"
 
 namespace ras {
 
@@ -56,7 +57,7 @@ struct StoredReport {
 
 /// The selections of the substations that acted on one report with one table.
 struct SelectionGroup {
-  /// Its feeders are in ascending order.
+  /// Its feeders and its units are in ascending order.
   Selection selection;
   /// In ascending order.
   std::vector<SubstationId> substations;
@@ -85,9 +86,11 @@ struct PrefixEntry {
   /// The branch relief that the storm budget keeps out of the entry, in ascending order.
   std::vector<FeederId> withheld_feeders;
   double withheld_mw = 0;
+  /// With their outputs in the table.
+  UnitOutputs units;
 
   bool operator==(const PrefixEntry&) const = default;
-  RAS_FIELDS(table, is_known, feeders, load_mw, withheld_feeders, withheld_mw)
+  RAS_FIELDS(table, is_known, feeders, load_mw, withheld_feeders, withheld_mw, units)
 };
 
 /// An event of an earlier episode that is still open against this episode's table.
@@ -102,9 +105,13 @@ struct CarriedEvent {
   std::optional<std::int32_t> remaining_kw;
   std::optional<std::int32_t> witness_kw;
   std::uint32_t manual_shed_kw = 0;
+  /// What it adds to this table's entry, too.
+  UnitSet units;
+  /// Its EventRecord's.
+  std::optional<EventId> commanded_by;
 
   bool operator==(const CarriedEvent&) const = default;
-  RAS_FIELDS(id, feeders, power_kw, remaining_kw, witness_kw, manual_shed_kw)
+  RAS_FIELDS(id, feeders, power_kw, remaining_kw, witness_kw, manual_shed_kw, units, commanded_by)
 };
 
 /// An episode is a run of events that are open against one version, and use it.
@@ -123,6 +130,8 @@ struct StoredEvent {
   std::vector<FeederId> excluded_feeders;
   std::vector<FeederId> makeup_feeders;
   bool is_makeup_sufficient = true;
+  /// False while the failed units leave a flow above its limit, after their replacements.
+  bool is_unit_relief_sufficient = true;
   /// In detection order; on the episode's first event only.
   std::vector<CarriedEvent> carried_events;
   /// What the episode still needs to shed, and the frequency does not yet allow.
@@ -142,6 +151,12 @@ struct StoredEvent {
   Version stored_at_version = default_version;
   std::vector<StoredReport> reports;
   std::vector<SelectionGroup> selections;
+  /// The counterparts of trips, excluded_feeders, makeup_feeders and open_targets. Every command
+  /// to a unit names an event, a replacement's too.
+  std::vector<StoredTrip> unit_trips;
+  UnitSet excluded_units;
+  UnitOutputs makeup_units;
+  UnitSet open_units;
 
   TimePoint get_comparable_time() const {
     return precedes_time_step ? TimePoint{} : record.detected_at;
@@ -149,7 +164,8 @@ struct StoredEvent {
   RAS_FIELDS(record, episode, entry, trips, excluded_feeders, makeup_feeders, is_makeup_sufficient,
              removed_field, removed_field, carried_events, deferred_mw, precedes_time_step,
              carried_feeders, carried_mw, is_unverified, used_version, open_targets,
-             stored_at_version, reports, selections)
+             stored_at_version, reports, selections, unit_trips, excluded_units, makeup_units,
+             open_units, is_unit_relief_sufficient)
 };
 
 /// A run of versions at whose commit a detector was not heard. On its return it can report events

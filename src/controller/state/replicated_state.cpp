@@ -94,6 +94,9 @@ void ReplicatedState::apply_time_step(TimePoint now) {
   mark_events_before_step({});
   ledger_.limit_times(now - history_.episode_timing.table_life);
   orders_.breaker_health.limit_times(now - history_.episode_timing.table_life);
+  for (TripRecord& trip : std::views::values(orders_.tripped_units)) {
+    trip.commanded_at = std::min(trip.commanded_at, now - history_.episode_timing.table_life);
+  }
   orders_.trips.clear();
   orders_.restorations.clear();
   ledger_.cancel_restorations();
@@ -125,8 +128,10 @@ void ReplicatedState::apply(const CommitMakeup& command, StateChanges& changes) 
     StoredEvent event = *stored;
     event.excluded_feeders = unite_feeders(event.excluded_feeders, command.excluded_feeders);
     event.makeup_feeders = unite_feeders(event.makeup_feeders, order.feeders);
+    event.excluded_units = unite_units(event.excluded_units, command.excluded_units);
     event.is_makeup_sufficient = command.is_sufficient;
     event.deferred_mw = command.deferred_mw;
+    event.is_unit_relief_sufficient = command.is_unit_relief_sufficient;
     record_targets(event, order.feeders, TripCause::makeup, order.issued_at);
     replace_event(std::move(event));
   }
@@ -147,6 +152,11 @@ void ReplicatedState::apply(const CommitLoopAction& command, StateChanges& chang
   if (!is_plan_current({.previous_order_at = command.previous_order_at}) ||
       (replaced && replaced->entry.table.version != order.version)) {
     return;
+  }
+  if (replaced && order.unit_order) {
+    StoredEvent event = *replaced;
+    event.makeup_units.insert(order.unit_order->units.begin(), order.unit_order->units.end());
+    replace_event(std::move(event));
   }
   auto& actions = history_.loop_actions;
   LoopAction action = command.action;
@@ -173,11 +183,23 @@ void ReplicatedState::apply(const RecordClosedFeeders& command, StateChanges& /*
 }
 
 void ReplicatedState::apply(const RecordBreakerHealth& command, StateChanges& /*changes*/) {
-  for (const auto& [feeder, time] : command.failed_at) {
-    orders_.breaker_health.record_failure(feeder, time);
+  for (const auto& [actuator, time] : command.failed_at) {
+    orders_.breaker_health.record_failure(actuator, time);
   }
-  for (const auto& [feeder, time] : command.cleared_at) {
-    orders_.breaker_health.record_clearance(feeder, time);
+  for (const auto& [actuator, time] : command.cleared_at) {
+    orders_.breaker_health.record_clearance(actuator, time);
+  }
+  std::erase_if(orders_.tripped_units, [&](const auto& item) {
+    const auto returned = command.returned_units.find(item.first);
+    return returned != command.returned_units.end() && item.second.commanded_at <= returned->second;
+  });
+}
+
+void ReplicatedState::record_unit_trip(const TripRecord& trip) {
+  if (trip.outcome == TripOutcome::tripped) {
+    TripRecord& latest =
+        orders_.tripped_units.try_emplace(trip.actuator.get_unit(), trip).first->second;
+    latest = trip.commanded_at > latest.commanded_at ? trip : latest;
   }
 }
 

@@ -31,10 +31,12 @@ struct StandingOrders {
   /// AcknowledgeAlarm::elements, for each of alarm_acknowledgements that has them.
   std::map<std::string, std::vector<ElementId>> acknowledged_elements;
   BreakerHealth breaker_health;
+  /// The latest trip of each unit that the leader has not seen closed since.
+  std::map<UnitId, TripRecord> tripped_units;
 
   RAS_FIELDS(trips, restorations, test, alarm_acknowledgements, command_count,
              command_count_at_time_step, shed_revision, shed_revised_at, cancelled_command_count,
-             refusals, acknowledged_elements, breaker_health)
+             refusals, acknowledged_elements, breaker_health, tripped_units)
 };
 
 /// All of a ReplicatedState. It shares the history's records, so it is cheap to take, and any
@@ -138,6 +140,7 @@ class ReplicatedState {
   /// Sets StoredEvent::precedes_time_step.
   void mark_events_before_step(TimePoint detected_after);
   void replace_event(StoredEvent event);
+  void record_unit_trip(const TripRecord& trip);
   bool is_plan_current(const CommitMakeup& command) const;
   void add_trip_order(const TripOrder& order);
   /// Call for a disturbance that the operators of the standing restorations have not seen.

@@ -18,17 +18,16 @@ namespace {
 constexpr std::ptrdiff_t max_records_per_target = 4;
 
 auto get_trip_key(const TripRecord& trip) {
-  return std::tuple(trip.commanded_at, trip.actuator.get_feeder(), trip.outcome);
+  return std::tuple(trip.commanded_at, trip.actuator, trip.outcome);
 }
 
-auto find_feeder_trips(const std::vector<StoredTrip>& trips, FeederId feeder) {
-  return std::ranges::equal_range(trips, feeder, {}, [](const StoredTrip& stored) {
-    return stored.trip.actuator.get_feeder();
-  });
+auto find_actuator_trips(const std::vector<StoredTrip>& trips, ActuatorId actuator) {
+  return std::ranges::equal_range(trips, actuator, {},
+                                  [](const StoredTrip& stored) { return stored.trip.actuator; });
 }
 
 bool is_redundant(const std::vector<StoredTrip>& trips, const StoredTrip& added) {
-  const auto records = find_feeder_trips(trips, added.trip.actuator.get_feeder());
+  const auto records = find_actuator_trips(trips, added.trip.actuator);
   const auto is_confirmed_opening = [](const StoredTrip& stored) {
     return !stored.is_inferred && stored.trip.outcome == TripOutcome::tripped;
   };
@@ -40,6 +39,38 @@ bool is_redundant(const std::vector<StoredTrip>& trips, const StoredTrip& added)
                                     : !stored.is_inferred &&
                                           get_trip_key(stored.trip) == get_trip_key(added.trip);
          });
+}
+
+/// A merge, since inserting each record would take time quadratic in the event's size. known and
+/// trips are in ascending order of actuator. Appends the records that are new to new_trips, and
+/// raises the event's used_version for them.
+std::vector<StoredTrip> merge_trips(const std::vector<StoredTrip>& known,
+                                    std::span<const StoredTrip> trips, StoredEvent& event,
+                                    std::vector<TripRecord>& new_trips) {
+  std::vector<StoredTrip> merged;
+  merged.reserve(known.size() + trips.size());
+  auto unmerged = known.begin();
+  for (const StoredTrip& added : trips) {
+    for (; unmerged != known.end() && unmerged->trip.actuator <= added.trip.actuator; ++unmerged) {
+      merged.push_back(*unmerged);
+    }
+    if (is_redundant(merged, added)) {
+      continue;
+    }
+    const auto records = find_actuator_trips(merged, added.trip.actuator);
+    const auto inferred = std::ranges::find_if(records, &StoredTrip::is_inferred);
+    if (inferred != records.end() && added.trip.outcome == TripOutcome::tripped) {
+      merged[inferred - merged.cbegin()] = added;
+    } else {
+      merged.push_back(added);
+    }
+    if (!event.record.id.is_test && is_version_evidence(added)) {
+      event.used_version = std::max(event.used_version, std::optional(added.trip.version));
+    }
+    new_trips.push_back(added.trip);
+  }
+  merged.insert(merged.end(), unmerged, known.end());
+  return merged;
 }
 
 bool contains_trip(const std::vector<TripRecord>& trips, const TripRecord& trip) {
@@ -158,7 +189,7 @@ bool ReplicatedState::has_trip(const TripRecord& trip) const {
            is_superseded(history_, *history_.other_trips, trip);
   }
   const EventPointer event = history_.find_event(*trip.event);
-  return event && is_redundant(event->trips, {trip});
+  return event && is_redundant(trip.actuator.is_unit() ? event->unit_trips : event->trips, {trip});
 }
 
 void ReplicatedState::apply(const RecordTrips& command, StateChanges& changes) {
@@ -192,12 +223,23 @@ void ReplicatedState::apply(const RecordTrips& command, StateChanges& changes) {
       replace_event(std::move(event));
     }
   }
+  for (const auto& [id, units] : command.open_units) {
+    if (const EventPointer stored = history_.find_event(id)) {
+      StoredEvent event = *stored;
+      event.open_units = unite_units(event.open_units, units);
+      replace_event(std::move(event));
+    }
+  }
   store_event_statements(command.statements, changes);
   for (TripRecord trip : changes.trips) {
     if (!trip.event || !trip.event->is_test) {
       // A journal can deliver a trip that a fast clock has dated.
       trip.commanded_at = std::min(trip.commanded_at, command.proposed_at.value_or(no_deadline));
-      ledger_.record_trip(trip);
+      if (trip.actuator.is_unit()) {
+        record_unit_trip(trip);
+      } else {
+        ledger_.record_trip(trip);
+      }
       has_new_disturbance |= is_frequency_cause(trip.cause);
     }
   }
@@ -303,34 +345,13 @@ void ReplicatedState::store_event_trips(const EventId& event, std::span<StoredTr
     return;
   }
   StoredEvent updated = *known;
-  // A merge, since inserting each record would take time quadratic in the event's size.
-  updated.trips.clear();
-  updated.trips.reserve(known->trips.size() + trips.size());
-  std::ranges::stable_sort(
-      trips, {}, [](const StoredTrip& stored) { return stored.trip.actuator.get_feeder(); });
-  auto unmerged = known->trips.begin();
-  for (const StoredTrip& added : trips) {
-    for (; unmerged != known->trips.end() &&
-           unmerged->trip.actuator.get_feeder() <= added.trip.actuator.get_feeder();
-         ++unmerged) {
-      updated.trips.push_back(*unmerged);
-    }
-    if (is_redundant(updated.trips, added)) {
-      continue;
-    }
-    const auto records = find_feeder_trips(updated.trips, added.trip.actuator.get_feeder());
-    const auto inferred = std::ranges::find_if(records, &StoredTrip::is_inferred);
-    if (inferred != records.end() && added.trip.outcome == TripOutcome::tripped) {
-      updated.trips[inferred - updated.trips.cbegin()] = added;
-    } else {
-      updated.trips.push_back(added);
-    }
-    if (!event.is_test && is_version_evidence(added)) {
-      updated.used_version = std::max(updated.used_version, std::optional(added.trip.version));
-    }
-    changes.trips.push_back(added.trip);
-  }
-  updated.trips.insert(updated.trips.end(), unmerged, known->trips.end());
+  std::ranges::stable_sort(trips, {},
+                           [](const StoredTrip& stored) { return stored.trip.actuator; });
+  const auto first_unit = std::ranges::partition_point(
+      trips, [](const StoredTrip& stored) { return stored.trip.actuator.is_feeder(); });
+  updated.trips = merge_trips(known->trips, {trips.begin(), first_unit}, updated, changes.trips);
+  updated.unit_trips =
+      merge_trips(known->unit_trips, {first_unit, trips.end()}, updated, changes.trips);
   if (!updated.selections.empty()) {
     updated.used_version = find_stated_version(updated);
   }

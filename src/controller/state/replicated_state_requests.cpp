@@ -4,6 +4,7 @@
 
 #include "controller/state/model_history.hpp"
 #include "controller/state/replicated_state.hpp"
+#include "grid/element_names.hpp"
 
 namespace ras {
 namespace {
@@ -210,13 +211,15 @@ std::string ReplicatedState::execute_request(const CommitOperatorRequest& comman
   if (const auto* const clearance = std::get_if<ClearBreakerFailures>(&action)) {
     BreakerFailures failures = list_breaker_failures();
     std::vector<std::string> names;
-    for (const FeederId feeder : clearance->feeders) {
+    for (const ActuatorId actuator : clearance->actuators) {
       // A substation's clock dates a failure, and can be ahead of the leader's.
-      orders_.breaker_health.record_clearance(feeder,
-                                              std::max(command.decided_at, failures[feeder]));
-      names.push_back(describe_element(model_->feeders, feeder));
+      orders_.breaker_health.record_clearance(actuator,
+                                              std::max(command.decided_at, failures[actuator]));
+      names.push_back(actuator.is_unit()
+                          ? get_element_name(*model_, {ElementKind::generator, actuator.index})
+                          : "feeder " + describe_element(model_->feeders, actuator.index));
     }
-    return fmt::format("clear the breaker failure of feeder {}", fmt::join(names, ", "));
+    return fmt::format("clear the breaker failure of {}", fmt::join(names, ", "));
   }
   return fmt::format("override the recovery of controller {}",
                      std::get<OverrideRecovery>(action).controller);

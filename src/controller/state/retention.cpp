@@ -43,7 +43,8 @@ std::size_t get_size_bytes(const StoredTable& table) {
 }
 
 std::size_t count_feeder_records(const StoredEvent& event) {
-  return event.trips.size() + event.entry.feeders.size();
+  return event.trips.size() + event.entry.feeders.size() + event.unit_trips.size() +
+         event.entry.units.size();
 }
 
 std::vector<EventPointer> prune_events(History& history, const RetentionLimits& limits) {

@@ -27,6 +27,11 @@ const SelectedFeeder* find_selected_feeder(const SelectionGroup& group, FeederId
   return found != feeders.end() && found->feeder == feeder ? &*found : nullptr;
 }
 
+const SelectedUnit* find_selected_unit(const SelectionGroup& group, UnitId unit) {
+  const auto found = std::ranges::find(group.selection.units, unit, &SelectedUnit::unit);
+  return found != group.selection.units.end() ? &*found : nullptr;
+}
+
 bool has_report(const StoredEvent& event, std::uint32_t detector, const EventRecord& report) {
   return std::ranges::count(event.reports, detector, &StoredReport::detector) >=
              max_statements_per_node ||
@@ -43,9 +48,13 @@ bool has_selection(const StoredEvent& event, SubstationId substation, const Sele
       continue;
     }
     if (is_group_of(group, selection)) {
-      return std::ranges::all_of(selection.feeders, [&](const SelectedFeeder& selected) {
-        return find_selected_feeder(group, selected.feeder) != nullptr;
-      });
+      return std::ranges::all_of(selection.feeders,
+                                 [&](const SelectedFeeder& selected) {
+                                   return find_selected_feeder(group, selected.feeder) != nullptr;
+                                 }) &&
+             std::ranges::all_of(selection.units, [&](const SelectedUnit& selected) {
+               return find_selected_unit(group, selected.unit) != nullptr;
+             });
     }
     ++group_count;
   }
@@ -62,6 +71,13 @@ void add_selection(StoredEvent& event, SubstationId substation, const Selection&
   if (!has_member(*group, substation)) {
     group->substations.insert(std::ranges::upper_bound(group->substations, substation), substation);
   }
+  auto& units = group->selection.units;
+  for (const SelectedUnit& selected : selection.units) {
+    if (find_selected_unit(*group, selected.unit) == nullptr) {
+      units.insert(std::ranges::upper_bound(units, selected.unit, {}, &SelectedUnit::unit),
+                   selected);
+    }
+  }
   auto& feeders = group->selection.feeders;
   for (const SelectedFeeder& selected : selection.feeders) {
     if (find_selected_feeder(*group, selected.feeder) == nullptr) {
@@ -74,15 +90,17 @@ void add_selection(StoredEvent& event, SubstationId substation, const Selection&
 
 std::vector<Version> list_stated_versions(const StoredEvent& event) {
   std::vector<Version> versions;
-  for (const StoredTrip& stored : event.trips) {
-    if (is_version_evidence(stored) &&
-        (versions.empty() || versions.back() != stored.trip.version)) {
-      versions.push_back(stored.trip.version);
+  for (const auto* const trips : {&event.trips, &event.unit_trips}) {
+    for (const StoredTrip& stored : *trips) {
+      if (is_version_evidence(stored) &&
+          (versions.empty() || versions.back() != stored.trip.version)) {
+        versions.push_back(stored.trip.version);
+      }
     }
   }
   std::vector<Version> empty_versions;
   for (const SelectionGroup& group : event.selections) {
-    (group.selection.feeders.empty() ? empty_versions : versions)
+    (group.selection.feeders.empty() && group.selection.units.empty() ? empty_versions : versions)
         .push_back(group.selection.version);
   }
   return versions.empty() ? empty_versions : versions;
@@ -153,7 +171,16 @@ const EventRecord* find_used_report(const StoredEvent& event) {
   return preferred;
 }
 
-bool is_target_open(const StoredEvent& event, FeederId feeder) {
+bool is_target_open(const StoredEvent& event, ActuatorId actuator) {
+  if (actuator.is_unit()) {
+    const UnitId unit = actuator.get_unit();
+    return std::ranges::binary_search(event.open_units, unit) ||
+           std::ranges::any_of(event.selections, [&](const SelectionGroup& group) {
+             const SelectedUnit* const selected = find_selected_unit(group, unit);
+             return selected != nullptr && selected->earlier_position == EarlierPosition::open;
+           });
+  }
+  const FeederId feeder = actuator.get_feeder();
   return std::ranges::binary_search(event.open_targets, feeder) ||
          std::ranges::any_of(event.selections, [&](const SelectionGroup& group) {
            const SelectedFeeder* const selected = find_selected_feeder(group, feeder);

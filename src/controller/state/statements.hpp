@@ -16,7 +16,7 @@ void add_statement(StoredEvent& event, const NodeStatement& stated);
 
 /// Whether the trip's version is one that its substation chose for the event.
 bool is_version_evidence(const StoredTrip& stored);
-/// The newest version on which a substation has selected or tripped a feeder. If none has, the
+/// The newest version on which a substation has selected or tripped a target. If none has, the
 /// newest on which one has selected nothing.
 std::optional<Version> find_stated_version(const StoredEvent& event);
 /// Whether any substation has used the version, with the same precedence.
@@ -28,8 +28,9 @@ bool is_report_used(const StoredEvent& event, const EventRecord& report);
 /// The preferred one of the detectors' reports on which substations have acted with the event's
 /// version; null if there is none.
 const EventRecord* find_used_report(const StoredEvent& event);
-/// Whether the feeder's substation has selected it and found it open, or a leader has seen it open.
-bool is_target_open(const StoredEvent& event, FeederId feeder);
+/// Whether the actuator's substation has selected it and found it open, or a leader has seen it
+/// open.
+bool is_target_open(const StoredEvent& event, ActuatorId actuator);
 /// Whether the substation has stated a selection on its local default, and none with the feeder.
 bool is_default_target_refuted(const StoredEvent& event, SubstationId substation, FeederId feeder);
 

@@ -362,8 +362,10 @@ void TableScheduler::start_default_table(TimePoint now) {
     return (uses_level_1_rule(level) ? common.secure_deficit_kw : common.inertia_kw_s_per_hz) > 0;
   };
   std::vector<FeederId> failed_feeders;
-  for (const auto& [feeder, failed_at] : context_.state.list_breaker_failures()) {
-    failed_feeders.push_back(feeder);
+  for (const auto& [actuator, failed_at] : context_.state.list_breaker_failures()) {
+    if (actuator.is_feeder()) {
+      failed_feeders.push_back(actuator.get_feeder());
+    }
   }
   const auto has_failures = [&](const StoredTable& table) {
     if (default_failures_.first != table.digest) {

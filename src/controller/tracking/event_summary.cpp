@@ -6,8 +6,21 @@
 namespace ras {
 namespace {
 
+/// trip is null if the episode has no record of the actuator.
+void assign_stored_status(const StoredEvent& event, ActuatorId actuator, const StoredTrip* trip,
+                          TargetTimeline& target) {
+  if (trip != nullptr) {
+    target.trip = *trip;
+    target.status = trip->trip.outcome == TripOutcome::tripped ? TargetStatus::tripped
+                                                               : TargetStatus::breaker_failed;
+  }
+  if (is_target_open(event, actuator)) {
+    target.status = TargetStatus::tripped;
+  }
+}
+
 void add_stored_targets(std::span<const EventPointer> episode, const StoredEvent& event,
-                        std::map<FeederId, TargetTimeline>& targets) {
+                        std::map<ActuatorId, TargetTimeline>& targets) {
   std::span<const FeederId> earlier;
   std::vector<FeederId> added = event.entry.feeders;
   for (std::size_t index = 0; episode[index].get() != &event; ++index) {
@@ -27,17 +40,34 @@ void add_stored_targets(std::span<const EventPointer> episode, const StoredEvent
     }
   }
   const auto trips = collect_episode_trips(episode);
-  for (auto& [feeder, target] : targets) {
-    target.is_in_entry = std::ranges::binary_search(event.entry.feeders, feeder);
-    if (const auto trip = trips.find(feeder); trip != trips.end()) {
-      target.trip = trip->second;
-      target.status = trip->second.trip.outcome == TripOutcome::tripped
-                          ? TargetStatus::tripped
-                          : TargetStatus::breaker_failed;
+  for (auto& [actuator, target] : targets) {
+    target.is_in_entry = std::ranges::binary_search(event.entry.feeders, actuator.get_feeder());
+    const auto trip = trips.find(actuator.get_feeder());
+    assign_stored_status(event, actuator, trip != trips.end() ? &trip->second : nullptr, target);
+  }
+}
+
+void add_stored_units(std::span<const EventPointer> episode, const StoredEvent& event,
+                      std::map<ActuatorId, TargetTimeline>& targets) {
+  UnitOutputs units = event.entry.units;
+  for (std::size_t index = 0; episode[index].get() != &event; ++index) {
+    std::erase_if(units, [&](const auto& item) {
+      return episode[index]->entry.units.contains(item.first) ||
+             episode[index]->makeup_units.contains(item.first);
+    });
+  }
+  units.insert(event.makeup_units.begin(), event.makeup_units.end());
+  for (const StoredTrip& stored : event.unit_trips) {
+    if (!episode.back()->entry.units.contains(stored.trip.actuator.get_unit())) {
+      units[stored.trip.actuator.get_unit()];
     }
-    if (is_target_open(event, feeder)) {
-      target.status = TargetStatus::tripped;
-    }
+  }
+  const auto trips = collect_unit_trips(episode);
+  for (const UnitId unit : std::views::keys(units)) {
+    const auto trip = trips.find(unit);
+    TargetTimeline& target = targets[unit];
+    assign_stored_status(event, unit, trip != trips.end() ? &trip->second : nullptr, target);
+    target.is_in_entry = event.entry.units.contains(unit) && !event.makeup_units.contains(unit);
   }
 }
 
@@ -104,6 +134,17 @@ std::map<FeederId, StoredTrip> collect_episode_trips(std::span<const EventPointe
   return trips;
 }
 
+std::map<UnitId, StoredTrip> collect_unit_trips(std::span<const EventPointer> episode) {
+  std::map<UnitId, StoredTrip> trips;
+  for (const EventPointer& event : episode) {
+    for (const StoredTrip& stored : event->unit_trips) {
+      StoredTrip& kept = trips.try_emplace(stored.trip.actuator.get_unit(), stored).first->second;
+      kept = kept.trip.outcome == TripOutcome::tripped ? kept : stored;
+    }
+  }
+  return trips;
+}
+
 std::vector<TripRecord> list_accompanying_trips(const History& history,
                                                 std::span<const EventPointer> episode) {
   if (episode.front()->record.id.is_test) {
@@ -149,12 +190,19 @@ EpisodeSummary summarize_episode(std::span<const EventPointer> episode) {
         get_confirmed_entry(episode.first(summary.events.size())));
     summary.whole_entries.push_back(unite_feeders(entry.feeders, event->carried_feeders));
     summary.carried_mw = event->carried_mw;
+    summary.excluded_units = unite_units(summary.excluded_units, event->excluded_units);
+    summary.makeup_units = unite_units(summary.makeup_units, list_unit_ids(event->makeup_units));
     summary.excluded_feeders = unite_feeders(summary.excluded_feeders, event->excluded_feeders);
     summary.makeup_feeders = unite_feeders(summary.makeup_feeders, event->makeup_feeders);
     for (const StoredTrip& stored : event->trips) {
       if (stored.trip.outcome == TripOutcome::tripped) {
         openings.emplace_back(stored.trip.actuator.get_feeder(), stored.trip.load_mw);
       }
+    }
+  }
+  for (const auto& [unit, stored] : collect_unit_trips(episode)) {
+    if (stored.trip.outcome == TripOutcome::tripped) {
+      summary.tripped_units[unit] = stored.trip.load_mw;
     }
   }
   std::ranges::stable_sort(openings, {}, [](const auto& opening) { return opening.first; });
@@ -175,7 +223,7 @@ std::optional<EventSummary> summarize_event(const ControllerView& view, const Ev
   }
   EventSummary summary = stored ? EventSummary{stored->record, stored->episode, true, stored->entry}
                                 : EventSummary{tracked->second->record, event};
-  std::map<FeederId, TargetTimeline> targets;
+  std::map<ActuatorId, TargetTimeline> targets;
   if (stored) {
     const std::vector<EventPointer> episode = view.history->find_episode(event);
     const auto position = std::ranges::find(episode, stored);
@@ -185,14 +233,18 @@ std::optional<EventSummary> summarize_event(const ControllerView& view, const Ev
     summary.is_version_stated = is_version_stated(*stored, stored->entry.table.version);
     summary.deferred_mw = episode.back()->deferred_mw;
     add_stored_targets(episode, *stored, targets);
+    add_stored_units(episode, *stored, targets);
   }
   if (tracked != view.tracked_events.end()) {
-    summary.confirmed_mw = stored && view.status.is_current() ? 0 : tracked->second->confirmed_mw;
-    for (const auto& [feeder, progress] : tracked->second->targets) {
-      if (stored && !targets.contains(feeder)) {
+    if (!stored || !view.status.is_current()) {
+      summary.confirmed_mw = tracked->second->confirmed_mw;
+      summary.confirmed_unit_mw = tracked->second->confirmed_unit_mw;
+    }
+    for (const auto& [actuator, progress] : tracked->second->targets) {
+      if (stored && !targets.contains(actuator)) {
         continue;
       }
-      TargetTimeline& target = targets[feeder];
+      TargetTimeline& target = targets[actuator];
       const TargetStatus status = progress.status.value_or(TargetStatus::unconfirmed);
       target.status = target.trip ? std::max(target.status, status) : status;
       if (progress.status) {
@@ -200,9 +252,9 @@ std::optional<EventSummary> summarize_event(const ControllerView& view, const Ev
       }
     }
   }
-  for (auto& [feeder, target] : targets) {
-    target.feeder = feeder;
-    summary.targets.push_back(target);
+  for (auto& [actuator, target] : targets) {
+    target.actuator = actuator;
+    (actuator.is_unit() ? summary.unit_targets : summary.targets).push_back(target);
   }
   return summary;
 }

@@ -24,6 +24,10 @@ struct EpisodeSummary {
   /// For each of events: the table's whole entry, with the carried events.
   std::vector<std::vector<FeederId>> whole_entries;
   double carried_mw = 0;
+  /// With their recorded outputs. tripped_units includes the replacements.
+  UnitOutputs tripped_units;
+  UnitSet excluded_units;
+  UnitSet makeup_units;
 };
 
 /// episode is a result of History::find_episode or History::get_episodes, and not empty.
@@ -31,6 +35,9 @@ EpisodeSummary summarize_episode(std::span<const EventPointer> episode);
 
 /// Each feeder's record in the episode: its opening if it has one, and otherwise its failure.
 std::map<FeederId, StoredTrip> collect_episode_trips(std::span<const EventPointer> episode);
+
+/// The same for each unit.
+std::map<UnitId, StoredTrip> collect_unit_trips(std::span<const EventPointer> episode);
 
 /// The openings that name no event, such as those of the under-frequency stages, from the episode's
 /// first detection until 30 s after its last one, or until the next episode. episode is not empty.
@@ -43,7 +50,7 @@ std::vector<UncommandedOpening> list_unexplained_openings(const History& history
                                                           std::span<const EventPointer> episode);
 
 struct TargetTimeline {
-  FeederId feeder = 0;
+  ActuatorId actuator;
   TargetStatus status = TargetStatus::unreachable;
   /// False for make-up, and for a trip from a substation's local default.
   bool is_in_entry = true;
@@ -70,6 +77,9 @@ struct EventSummary {
   double added_entry_mw = 0;
   /// Whether a substation has stated that it used entry.table. Otherwise that is only derived.
   bool is_version_stated = false;
+  /// The counterparts of targets and confirmed_mw.
+  std::vector<TargetTimeline> unit_targets;
+  double confirmed_unit_mw = 0;
 };
 
 /// Returns nullopt for an event that is neither stored nor tracked. Test events are included.

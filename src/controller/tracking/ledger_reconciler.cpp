@@ -38,33 +38,39 @@ void LedgerReconciler::advance(TimePoint now) {
       !corrections.unproven_feeders.empty()) {
     context_.outbox.proposals.emplace_back(std::move(corrections));
   }
-  if (auto open_targets = list_unstored_targets(now); !open_targets.empty()) {
-    context_.outbox.proposals.emplace_back(RecordTrips{.open_targets = std::move(open_targets)});
+  if (RecordTrips records = collect_unstored_targets(now);
+      !records.open_targets.empty() || !records.open_units.empty()) {
+    context_.outbox.proposals.emplace_back(std::move(records));
   }
 }
 
-std::map<EventId, std::vector<FeederId>> LedgerReconciler::list_unstored_targets(
-    TimePoint now) const {
-  std::map<EventId, std::vector<FeederId>> targets;
+RecordTrips LedgerReconciler::collect_unstored_targets(TimePoint now) const {
+  RecordTrips unstored;
   for (const auto& [id, tracked] : tracker_.get_views()) {
     const EventPointer event = context_.get_history().find_event(id);
     if (!event || id.is_test || now < event->record.detected_at + confirmation_delay) {
       continue;
     }
-    for (const auto& [feeder, progress] : tracked->targets) {
+    for (const auto& [actuator, progress] : tracked->targets) {
       const auto records = std::ranges::equal_range(
-          event->trips, feeder, {},
-          [](const StoredTrip& stored) { return stored.trip.actuator.get_feeder(); });
-      if (progress.status == TargetStatus::tripped &&
-          !std::ranges::binary_search(event->open_targets, feeder) &&
-          std::ranges::none_of(records, [](const StoredTrip& stored) {
+          actuator.is_unit() ? event->unit_trips : event->trips, actuator, {},
+          [](const StoredTrip& stored) { return stored.trip.actuator; });
+      if (progress.status != TargetStatus::tripped ||
+          std::ranges::any_of(records, [](const StoredTrip& stored) {
             return stored.trip.outcome == TripOutcome::tripped;
           })) {
-        targets[id].push_back(feeder);
+        continue;
+      }
+      if (actuator.is_feeder() &&
+          !std::ranges::binary_search(event->open_targets, actuator.get_feeder())) {
+        unstored.open_targets[id].push_back(actuator.get_feeder());
+      } else if (actuator.is_unit() &&
+                 !std::ranges::binary_search(event->open_units, actuator.get_unit())) {
+        unstored.open_units[id].push_back(actuator.get_unit());
       }
     }
   }
-  return targets;
+  return unstored;
 }
 
 void LedgerReconciler::add_reported_opening(const BreakerOpening& opening, TimePoint now,

@@ -21,7 +21,7 @@ class LedgerReconciler {
   void add_reported_opening(const BreakerOpening& opening, TimePoint now,
                             RecordClosedFeeders& corrections) const;
   /// The targets that have been reported as tripped, and whose events do not show that.
-  std::map<EventId, std::vector<FeederId>> list_unstored_targets(TimePoint now) const;
+  RecordTrips collect_unstored_targets(TimePoint now) const;
 
   const ControllerContext& context_;
   const FieldMonitor& field_monitor_;

@@ -4,6 +4,7 @@
 
 #include "controller/alarms/alarm_conditions.hpp"
 #include "controller/alarms/episode_alarms.hpp"
+#include "controller/alarms/unit_alarms.hpp"
 #include "controller/estimation/state_estimator.hpp"
 #include "controller/state/feeder_set.hpp"
 #include "controller/state/prefix_entry.hpp"
@@ -40,11 +41,11 @@ void TargetTracker::add_notice(const EventNotice& notice, TimePoint now) {
 }
 
 void TargetTracker::limit_first_reports(Event& event, TimePoint limit) {
-  if (limit >= event.first_report_limit || !event.makeup_feeders.empty()) {
+  if (limit >= event.first_report_limit || !event.makeup_targets.empty()) {
     return;
   }
   event.first_report_limit = limit;
-  for (auto& [feeder, target] : event.pending) {
+  for (auto& [actuator, target] : event.pending) {
     target.deadlines.first_report_at = std::min(target.deadlines.first_report_at, limit);
   }
 }
@@ -57,31 +58,30 @@ void TargetTracker::add_confirmed_trip(const TripRecord& trip, TimePoint now) {
   if (event == events_.end()) {
     return;
   }
-  const auto [outcome, is_new] =
-      event->second.outcomes.try_emplace(trip.actuator.get_feeder(), trip.outcome);
+  const auto [outcome, is_new] = event->second.outcomes.try_emplace(trip.actuator, trip.outcome);
   if (!is_new && (outcome->second == trip.outcome || outcome->second == TripOutcome::tripped)) {
     return;
   }
   outcome->second = trip.outcome;
   if (trip.outcome == TripOutcome::tripped) {
-    event->second.progress.confirmed_mw += trip.load_mw;
-    event->second.progress.command_times[trip.actuator.get_feeder()] = trip.commanded_at;
+    TrackedEvent& progress = event->second.progress;
+    (trip.actuator.is_unit() ? progress.confirmed_unit_mw : progress.confirmed_mw) += trip.load_mw;
+    progress.command_times[trip.actuator] = trip.commanded_at;
     event->second.view.reset();
   }
   for (auto& [id, other] : events_) {
-    if (const auto target = other.pending.find(trip.actuator.get_feeder());
-        target != other.pending.end()) {
+    if (const auto target = other.pending.find(trip.actuator); target != other.pending.end()) {
       target->second.may_have_outcome = true;
     }
   }
-  // A feeder is also reported under the event that its command names, target of it or not.
-  add_target(event->second, trip.actuator.get_feeder(), {now, now});
+  // An actuator is also reported under the event that its command names, target of it or not.
+  add_target(event->second, trip.actuator, {now, now});
 }
 
 void TargetTracker::add_relayed_trips(const TripRelay& relay) {
   if (const auto event = events_.find(relay.event); event != events_.end()) {
-    for (const FeederId feeder : relay.feeders) {
-      const auto target = event->second.pending.find(feeder);
+    for (const ActuatorId actuator : list_actuators(relay.feeders, relay.units)) {
+      const auto target = event->second.pending.find(actuator);
       if (target != event->second.pending.end()) {
         target->second.is_relayed = is_busy_ = true;
       }
@@ -91,21 +91,24 @@ void TargetTracker::add_relayed_trips(const TripRelay& relay) {
 
 void TargetTracker::add_makeup(const TripOrder& order, TimePoint now) {
   synchronize_events(now);
-  const auto event = events_.find(order.event->id);
+  const auto event = events_.find(*order.get_replaced_event());
   if (event == events_.end()) {
     return;
   }
-  event->second.makeup_feeders = unite_feeders(event->second.makeup_feeders, order.feeders);
+
   const TimePoint report_at = std::max(order.expires_at, now + get_final_report_delay());
-  for (const FeederId feeder : order.feeders) {
-    add_target(event->second, feeder, {report_at, report_at});
+  // From format level 1, the trips of an order's feeders name no event.
+  for (const ActuatorId actuator : order.unit_order ? list_actuators({}, order.list_units())
+                                                    : list_actuators(order.feeders, {})) {
+    event->second.makeup_targets.insert(actuator);
+    add_target(event->second, actuator, {report_at, report_at});
   }
 }
 
 void TargetTracker::synchronize_events(TimePoint now) {
   if (std::exchange(registry_revision_, registry_.get_revision()) != registry_.get_revision()) {
     for (auto& [id, event] : events_) {
-      for (auto& [feeder, target] : event.pending) {
+      for (auto& [actuator, target] : event.pending) {
         target.may_have_outcome = true;
       }
     }
@@ -185,6 +188,8 @@ PrefixEntry TargetTracker::compute_targets(const EventPrefix& prefix) const {
   // The table can be for a later grid model.
   std::erase_if(entry.feeders,
                 [&](FeederId feeder) { return feeder >= context_.model.feeders.size(); });
+  entry.units.erase(entry.units.lower_bound(UnitId(context_.model.generators.size())),
+                    entry.units.end());
   return entry;
 }
 
@@ -206,18 +211,19 @@ void TargetTracker::update_entry(Event& event, const EventPrefix& prefix, TimePo
           event.entry.feeders, list_feeders(notice.targets, context_.model.feeders.size()));
     }
   }
-  const std::vector<FeederId>& targets = event.entry.feeders;
-  // Another copy or an earlier event can deselect a feeder. One that was reported stays.
+  const std::vector<ActuatorId> targets =
+      list_actuators(event.entry.feeders, list_unit_ids(event.entry.units));
+  // Another copy or an earlier event can deselect a target. One that was reported stays.
   std::erase_if(event.progress.targets, [&](const auto& target) {
     const bool is_kept = target.second.status || event.outcomes.contains(target.first) ||
                          std::ranges::binary_search(targets, target.first) ||
-                         std::ranges::binary_search(event.makeup_feeders, target.first);
+                         event.makeup_targets.contains(target.first);
     return !is_kept && event.pending.erase(target.first) > 0;
   });
   Deadlines deadlines = get_deadlines(event.progress, now);
   deadlines.first_report_at = std::min(deadlines.first_report_at, event.first_report_limit);
-  for (const FeederId feeder : targets) {
-    add_target(event, feeder, deadlines);
+  for (const ActuatorId actuator : targets) {
+    add_target(event, actuator, deadlines);
   }
   event.view.reset();
 }
@@ -242,9 +248,10 @@ TargetTracker::Deadlines TargetTracker::get_deadlines(const TrackedEvent& event,
   return {detected_at + get_first_report_delay(), detected_at + get_final_report_delay()};
 }
 
-void TargetTracker::add_target(Event& event, FeederId feeder, const Deadlines& deadlines) {
-  if (const auto status = event.progress.targets[feeder].status; status != TargetStatus::tripped) {
-    event.pending.try_emplace(feeder, PendingTarget{deadlines, status});
+void TargetTracker::add_target(Event& event, ActuatorId actuator, const Deadlines& deadlines) {
+  if (const auto status = event.progress.targets[actuator].status;
+      status != TargetStatus::tripped) {
+    event.pending.try_emplace(actuator, PendingTarget{deadlines, status});
     event.lowest_status = std::min(event.lowest_status, status);
     is_busy_ = true;
   }
@@ -261,13 +268,20 @@ void TargetTracker::add_alarms(TimePoint now, std::vector<Alarm>& alarms) const 
       continue;
     }
     std::vector<FeederId> missing;
-    for (const auto& [feeder, target] : event.pending) {
+    UnitSet missing_units;
+    for (const auto& [actuator, target] : event.pending) {
       const BreakerPositions& breakers = context_.estimator.breakers;
       if (target.reported_status >= TargetStatus::unreachable &&
-          breakers.is_connected_load(feeder) &&
-          breakers.get_reclose_time(feeder) < event.progress.record.detected_at) {
-        missing.push_back(feeder);
+          breakers.is_connected_load(actuator) &&
+          breakers.get_reclose_time(actuator) < event.progress.record.detected_at) {
+        actuator.is_unit() ? missing_units.push_back(actuator.get_unit())
+                           : missing.push_back(actuator.get_feeder());
       }
+    }
+    if (!missing_units.empty()) {
+      add_untripped_unit_alarm(context_.model, id, event.progress.confirmed_unit_mw,
+                               sum_outputs_mw(event.entry.units), missing_units, alarms);
+      alarms.back().is_latched = true;
     }
     if (!missing.empty() && event.progress.confirmed_mw < min_shed_fraction * event.entry.load_mw) {
       add_incomplete_shed_alarm(context_.model, id, event.progress.confirmed_mw,
@@ -286,10 +300,10 @@ std::vector<TripRecord> TargetTracker::list_uncommitted_trips() const {
     const Version version = event.entry.table.version;
     const TripCause cause =
         version == default_version ? TripCause::local_default : TripCause::table;
-    for (const auto& [feeder, target] : event.progress.targets) {
-      if (target.status == TargetStatus::tripped) {
-        trips.push_back(
-            {feeder, id, version, cause, TripOutcome::tripped, event.progress.record.detected_at});
+    for (const auto& [actuator, target] : event.progress.targets) {
+      if (target.status == TargetStatus::tripped && actuator.is_feeder()) {
+        trips.push_back({actuator, id, version, cause, TripOutcome::tripped,
+                         event.progress.record.detected_at});
       }
     }
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "controller/controller_view.hpp"
 #include "controller/tracking/event_registry.hpp"
@@ -41,9 +42,9 @@ class TargetTracker {
   bool is_urgent() const { return is_urgent_; }
 
   /// unknown_event, for each event whose targets this controller cannot name, and shed_incomplete
-  /// for one that is not committed.
+  /// or unit_not_tripped for one that is not committed.
   void add_alarms(TimePoint now, std::vector<Alarm>& alarms) const;
-  /// The targets that have been reported as tripped for events that the history lacks.
+  /// The feeders that have been reported as tripped for events that the history lacks.
   std::vector<TripRecord> list_uncommitted_trips() const;
   std::map<EventId, std::shared_ptr<const TrackedEvent>> get_views();
 
@@ -76,10 +77,10 @@ class TargetTracker {
     /// The latest notice for each first feeder of a bitmap, of the event's present table.
     std::map<FeederId, EventNotice> notices;
     /// The targets that are not known to have tripped.
-    std::map<FeederId, PendingTarget> pending;
+    std::map<ActuatorId, PendingTarget> pending;
     /// The outcomes of the commands that name this event.
-    std::map<FeederId, TripOutcome> outcomes;
-    std::vector<FeederId> makeup_feeders;
+    std::map<ActuatorId, TripOutcome> outcomes;
+    std::set<ActuatorId> makeup_targets;
     /// The earliest deadline of any report of the loss, preferred or not.
     TimePoint first_report_limit = no_deadline;
     std::size_t repeat_count = 0;
@@ -95,14 +96,14 @@ class TargetTracker {
   void update_entry(Event& event, const EventPrefix& prefix, TimePoint now);
   Deadlines get_deadlines(const TrackedEvent& event, TimePoint now) const;
   static void limit_first_reports(Event& event, TimePoint limit);
-  void add_target(Event& event, FeederId feeder, const Deadlines& deadlines);
+  void add_target(Event& event, ActuatorId actuator, const Deadlines& deadlines);
 
   // target_tracker_reports.cpp
   /// The event, and the others whose commands can have tripped its targets.
   std::vector<const Event*> list_siblings(const Event& event) const;
   /// Returns the targets that are newly known to be open, and are to be relayed.
-  std::vector<FeederId> update_targets(Event& event, TimePoint now);
-  void report_status(Event& event, FeederId feeder, TargetStatus status, TimePoint now);
+  TripRelay update_targets(Event& event, TimePoint now);
+  void report_status(Event& event, ActuatorId actuator, TargetStatus status, TimePoint now);
   void repeat_event(Event& event, TimePoint now);
 
   const ControllerContext& context_;

@@ -24,10 +24,10 @@ TargetStatus to_status(TripOutcome outcome) {
   return outcome == TripOutcome::tripped ? TargetStatus::tripped : TargetStatus::breaker_failed;
 }
 
-std::optional<TargetStatus> find_confirmed_status(const auto& events, FeederId feeder) {
+std::optional<TargetStatus> find_confirmed_status(const auto& events, ActuatorId actuator) {
   std::optional<TargetStatus> status;
   for (const auto* const event : events) {
-    if (const auto outcome = event->outcomes.find(feeder); outcome != event->outcomes.end()) {
+    if (const auto outcome = event->outcomes.find(actuator); outcome != event->outcomes.end()) {
       status = std::max(status, std::optional(to_status(outcome->second)));
     }
   }
@@ -48,7 +48,7 @@ TimePoint find_reclose_end(const History& history, TimePoint detected_at) {
 void TargetTracker::add_committed_trip(const TripRecord& trip, TimePoint now) {
   add_confirmed_trip(trip, now);
   if (trip.event && !events_.contains(*trip.event) && context_.consensus.is_caught_up) {
-    reports_.push_back({*trip.event, trip.actuator.get_feeder(), to_status(trip.outcome)});
+    reports_.push_back({*trip.event, trip.actuator, to_status(trip.outcome)});
     is_busy_ = true;
   }
 }
@@ -65,7 +65,7 @@ std::vector<TripRelay> TargetTracker::advance(TimePoint now) {
     if (event.pending.empty()) {
       continue;
     }
-    std::vector<FeederId> opened;
+    TripRelay opened;
     if (!event.lowest_status || age < get_report_deadline() || event.late_visits.try_acquire(now)) {
       opened = update_targets(event, now);
     }
@@ -74,8 +74,8 @@ std::vector<TripRelay> TargetTracker::advance(TimePoint now) {
     // A trip that one controller has seen sooner reaches all the others by the deadline.
     if (age >= get_report_deadline() - timing::arrival_bound && age < get_report_deadline()) {
       is_urgent_ |= !event.pending.empty();
-      if (!opened.empty()) {
-        relays.push_back({id, std::move(opened)});
+      if (!opened.feeders.empty() || !opened.units.empty()) {
+        relays.push_back(std::move(opened));
       }
     }
   }
@@ -102,7 +102,7 @@ std::vector<const TargetTracker::Event*> TargetTracker::list_siblings(const Even
   return siblings;
 }
 
-std::vector<FeederId> TargetTracker::update_targets(Event& event, TimePoint now) {
+TripRelay TargetTracker::update_targets(Event& event, TimePoint now) {
   const EventRecord& record = event.progress.record;
   const std::vector<const Event*> siblings = list_siblings(event);
   // An open breaker says nothing about a test, or once a later table's event may have opened it,
@@ -116,44 +116,45 @@ std::vector<FeederId> TargetTracker::update_targets(Event& event, TimePoint now)
   const TimePoint open_since = find_reclose_end(context_.get_history(), record.detected_at);
   // What a leader saw before this controller started.
   const EventPointer stored = context_.get_history().find_event(record.id);
-  std::vector<FeederId> opened;
+  TripRelay opened{record.id};
   event.lowest_status = TargetStatus::tripped;
   for (auto item = event.pending.begin(); item != event.pending.end();) {
-    auto& [feeder, target] = *item;
+    auto& [actuator, target] = *item;
     std::optional<TargetStatus> status = target.reported_status;
     if (std::exchange(target.may_have_outcome, false)) {
-      status = std::max(status, find_confirmed_status(siblings, feeder));
+      status = std::max(status, find_confirmed_status(siblings, actuator));
     }
     target.has_stayed_closed |= context_.estimator.breakers.is_shown_closed(
-        feeder, target.deadlines.final_report_at + max_opening_delay);
-    if (target.is_relayed || (stored && is_target_open(*stored, feeder)) ||
+        actuator, target.deadlines.final_report_at + max_opening_delay);
+    if (target.is_relayed || (stored && is_target_open(*stored, actuator)) ||
         (trusts_telemetry && !target.has_stayed_closed &&
-         context_.estimator.breakers.is_shown_open(feeder, open_since))) {
+         context_.estimator.breakers.is_shown_open(actuator, open_since))) {
       status = TargetStatus::tripped;
     } else if (status < TargetStatus::unreachable && now >= target.deadlines.first_report_at) {
-      const bool is_unreachable =
-          now >= target.deadlines.final_report_at ||
-          context_.estimator.nodes.is_silent(context_.model.get_feeder_substation(feeder), now);
+      const bool is_unreachable = now >= target.deadlines.final_report_at ||
+                                  context_.estimator.nodes.is_silent(
+                                      get_actuator_substation(context_.model, actuator), now);
       status = is_unreachable ? TargetStatus::unreachable : TargetStatus::unconfirmed;
     }
     if (std::exchange(target.reported_status, status) != status) {
-      report_status(event, feeder, *status, now);
+      report_status(event, actuator, *status, now);
     }
     event.lowest_status = std::min(event.lowest_status, status);
     // A held trip leaves so little time that a path through two peers is often the fastest.
     if (status == TargetStatus::tripped && (!target.is_relayed || record.hold > Duration{})) {
-      opened.push_back(feeder);
+      actuator.is_unit() ? opened.units.push_back(actuator.get_unit())
+                         : opened.feeders.push_back(actuator.get_feeder());
     }
     item = status == TargetStatus::tripped ? event.pending.erase(item) : std::next(item);
   }
   return opened;
 }
 
-void TargetTracker::report_status(Event& event, FeederId feeder, TargetStatus status,
+void TargetTracker::report_status(Event& event, ActuatorId actuator, TargetStatus status,
                                   TimePoint now) {
-  TargetProgress& target = event.progress.targets.at(feeder);
+  TargetProgress& target = event.progress.targets.at(actuator);
   target = {status, target.status ? target.first_reported_at : now};
-  reports_.push_back({event.progress.record.id, feeder, status});
+  reports_.push_back({event.progress.record.id, actuator, status});
   event.view.reset();
 }
 
@@ -169,11 +170,12 @@ void TargetTracker::repeat_event(Event& event, TimePoint now) {
   }
   ++event.repeat_count;
   std::set<SubstationId> substations;
-  for (const auto& [feeder, target] : event.pending) {
-    const SubstationId substation = context_.model.get_feeder_substation(feeder);
+  for (const auto& [actuator, target] : event.pending) {
+    const SubstationId substation = get_actuator_substation(context_.model, actuator);
     if (target.reported_status < TargetStatus::breaker_failed &&
         repeats_.size() < max_queued_repeat_count && substations.insert(substation).second) {
-      const auto next = event.notices.upper_bound(feeder);
+      // Any notice serves a unit, since no bitmap lists one.
+      const auto next = event.notices.upper_bound(actuator.is_unit() ? 0 : actuator.get_feeder());
       repeats_.push_back({Destination::to_node({Role::substation, substation}),
                           (next == event.notices.begin() ? next : std::prev(next))->second});
     }

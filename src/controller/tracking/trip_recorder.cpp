@@ -120,13 +120,14 @@ void TripRecorder::append_trip(RecordTrips& batch, const TripRecord& trip) const
   // A substation that has just started can trip a feeder before its first measurement. It removes
   // no load if the feeder was shed already.
   const auto& ledger = context_.state.get_ledger().get_entries();
-  const auto entry = ledger.find(trip.actuator.get_feeder());
+  const auto entry =
+      trip.actuator.is_unit() ? ledger.end() : ledger.find(trip.actuator.get_feeder());
   const bool was_shed = entry != ledger.end() && entry->second.is_shed() &&
                         !entry->second.expected_trip &&
                         entry->second.opened_at + timing::event_life < trip.commanded_at;
   if (trip.load_mw == 0 && !was_shed &&
-      trip.actuator.get_feeder() < context_.model.feeders.size()) {
-    appended.load_mw = context_.estimator.breakers.get_last_load_mw(trip.actuator.get_feeder());
+      context_.telemetry.find_point(get_point(trip.actuator)) != nullptr) {
+    appended.load_mw = context_.estimator.breakers.get_last_load_mw(trip.actuator);
   }
   if (context_.get_history().format_level == FormatLevel::level_0) {
     appended.earlier_position = EarlierPosition::unknown;

@@ -32,6 +32,10 @@ Json convert_for_comparison(const GridModel& model) {
     document["detector_sites"][site] = {
         {"is_retired", is_retired(model, NodeId{Role::detector, 2 * site})}};
   }
+  for (const TrippableUnit& unit : model.trippable_units) {
+    document["generators"][get_generator_index(unit.generator)].update(
+        {{"contracted", true}, {"cost", unit.cost}, {"response_ms", unit.response_ms}});
+  }
   document.update(Json(document["frequency"]));
   if (model.ac) {
     for (const char* const list : {"buses", "branches", "generators"}) {
@@ -41,7 +45,8 @@ Json convert_for_comparison(const GridModel& model) {
     }
     document["min_voltage_pu"] = document["ac"]["min_voltage_pu"];
   }
-  for (const char* const member : {"ac", "frequency", "retired_detector_sites"}) {
+  for (const char* const member :
+       {"ac", "frequency", "retired_detector_sites", "trippable_units"}) {
     document.erase(member);
   }
   return document;

@@ -110,6 +110,9 @@ void renumber_references(const IdMaps& ids, GridModel& model) {
   renumber(model.branches, &Branch::to_bus, ids.buses);
   renumber(model.generators, &Generator::bus, ids.buses);
   renumber(model.embedded_dc_terminals, std::identity(), ids.generators);
+  for (TrippableUnit& unit : model.trippable_units) {
+    unit.generator = UnitId{ids.generators[get_generator_index(unit.generator)]};
+  }
   renumber(model.feeders, &Feeder::bus, ids.buses);
   renumber(model.detector_sites, std::identity(), ids.substations);
   renumber(model.contingencies, &Contingency::detector_site, ids.detector_sites);
@@ -199,6 +202,10 @@ GridModel make_successor(const GridModel& current, const IdMaps& ids, GridModel 
   std::iota(model.retired_detector_sites.begin(), model.retired_detector_sites.end(), 0);
   repair_retired_elements(model);
   apply_retirements(model);
+  std::erase_if(model.trippable_units, [&](const TrippableUnit& unit) {
+    return model.generators[get_generator_index(unit.generator)].is_retired;
+  });
+  std::ranges::sort(model.trippable_units, {}, &TrippableUnit::generator);
   return model;
 }
 

@@ -8,11 +8,13 @@
 
 namespace ras::iec104 {
 
-/// The feeders' points. They follow the records of trips, so each trip is one change with the time
-/// of its command, also if the feeder was restored before this controller learned of it.
-class FeederPoints {
+/// The points of all feeders, or of all generators. They follow the records of trips, so each trip
+/// is one change with the time of its command, also if the actuator was restored before this
+/// controller learned of it.
+class TripPoints {
  public:
-  explicit FeederPoints(ObjectAddress first_address) : first_address_(first_address) {}
+  TripPoints(ActuatorKind kind, ObjectAddress first_address)
+      : kind_(kind), first_address_(first_address) {}
 
   /// quality is that of the view's history.
   void append_points(const ControllerView& view, Quality quality, std::vector<Point>& points);
@@ -20,11 +22,11 @@ class FeederPoints {
   std::vector<Point> take_changes() { return std::exchange(changes_, {}); }
 
  private:
-  struct Feeder {
+  struct Actuator {
     Point point;
     /// Of the latest trip that is known.
     TimePoint commanded_at{};
-    /// ControllerView::shed_feeders cannot list that trip yet.
+    /// The view cannot list it as open yet.
     bool awaits_commit = false;
     /// Since when it has been listed as shed with no record.
     std::optional<TimePoint> unrecorded_since;
@@ -35,7 +37,7 @@ class FeederPoints {
   };
   struct Trip {
     TimePoint commanded_at;
-    FeederId feeder;
+    std::uint32_t index;
     bool is_stored;
 
     auto operator<=>(const Trip&) const = default;
@@ -44,10 +46,12 @@ class FeederPoints {
   /// The stored trips that the previous view may have lacked, and the confirmed ones; oldest first.
   std::vector<Trip> list_new_trips(const ControllerView& view);
   void apply_trip(const Trip& trip, Quality quality, TimePoint now);
-  void apply_state(Feeder& feeder, bool is_shed, bool is_silent, Quality quality, TimePoint now);
+  void apply_state(Actuator& actuator, bool is_shed, bool is_silent, Quality quality,
+                   TimePoint now);
 
+  ActuatorKind kind_;
   ObjectAddress first_address_;
-  std::vector<Feeder> feeders_;
+  std::vector<Actuator> actuators_;
   std::vector<Point> changes_;
   /// Null until a view has been caught up.
   std::shared_ptr<const History> history_;

@@ -1,0 +1,27 @@
+#include "arming/units/unit_availability.hpp"
+
+#include <algorithm>
+
+namespace ras {
+
+bool is_unit_available(const GridModel& model, const GridSnapshot& snapshot,
+                       const Settings& settings, const PowerFlow& power_flow, UnitId id) {
+  const PointState& state = snapshot.generators[get_generator_index(id)];
+  const BusIndex bus = model.generators[get_generator_index(id)].bus;
+  return state.is_closed && state.is_trusted && state.is_sheddable && !state.is_bay_silent &&
+         !state.has_failed_breaker && state.mw >= min_unit_output_mw &&
+         snapshot.substations[model.buses[bus].substation] == SubstationHealth::healthy &&
+         !model.substations[model.buses[bus].substation].is_ems_only &&
+         !std::ranges::binary_search(settings.inhibited_units, id) &&
+         power_flow.get_island(bus) == 0;
+}
+
+double compute_free_cap_mw(const GridModel& model, const GridSnapshot& snapshot) {
+  double cap_mw = model.max_generation_trip_mw.value_or(0);
+  for (const auto& [unit, output_mw] : snapshot.storm_units_mw) {
+    cap_mw -= output_mw;
+  }
+  return std::max(0.0, cap_mw);
+}
+
+}  // namespace ras

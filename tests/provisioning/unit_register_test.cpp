@@ -1,0 +1,178 @@
+#include "admin/registers/unit_register.hpp"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "admin/rasctl/model_request.hpp"
+#include "admin/registers/register.hpp"
+#include "arming/exemptions.hpp"
+#include "arming/model_conversion.hpp"
+#include "grid/change/model_difference.hpp"
+#include "grid/change/model_merge.hpp"
+#include "grid/trippable_units.hpp"
+#include "tests/support/temporary_directory.hpp"
+
+namespace ras::rasctl {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::ThrowsMessage;
+
+class UnitRegisterTest : public testing::Test {
+ protected:
+  static constexpr std::string_view first_generator = "1 80 0 99 -99 1 100 1 300 0";
+  static constexpr std::string_view plant_generators =
+      "2 25 0 99 -99 1 100 1 100 0; 2 15 0 99 -99 1 100 1 50 0";
+
+  UnitRegisterTest() {
+    files.encoding = "UTF-8";
+    write_case(first_generator, plant_generators);
+    model = load_scheme(files).first;
+    settings = make_default_settings(model);
+    files.grid_file.clear();
+  }
+
+  std::string write_file(const std::string& name, std::string_view text) const {
+    const auto path = directory.get_path() / name;
+    std::ofstream(path) << text;
+    return path;
+  }
+
+  void write_case(std::string_view first_rows, std::string_view last_rows) {
+    files.grid_file = write_file("case.m", fmt::format(R"(mpc.baseMVA = 100;
+mpc.bus = [1 3 0 0 0 0 1 1 0 220 1 1.1 0.9; 2 1 90 0 0 0 1 1 0 220 1 1.1 0.9;
+           3 1 30 0 0 0 1 1 0 220 1 1.1 0.9];
+mpc.gen = [{}; {}];
+mpc.branch = [1 2 0 0.1 0 200 0 0 0 0 1; 1 3 0 0.1 0 200 0 0 0 0 1; 2 3 0 0.1 0 200 0 0 0 0 1];
+)",
+                                                       first_rows, last_rows));
+  }
+
+  const std::string& get_plant_name() const {
+    return model.substations[model.buses[model.generators[1].bus].substation].name;
+  }
+
+  /// Each {0} in text is the name of the substation with two units.
+  void write_register(std::string_view text) {
+    files.units_file = write_file("units.csv", fmt::format(fmt::runtime(text), get_plant_name()));
+  }
+
+  /// Applies the request as a controller does, and returns the changes of the model.
+  Json commit_files() {
+    const auto [successor, body] = make_model_request(model, settings, files, false);
+    settings = apply_settings_change(successor, convert_settings(model, successor, settings),
+                                     body.at("settings"));
+    files = {{.encoding = "UTF-8"}};
+    return list_model_changes(std::exchange(model, successor), successor);
+  }
+
+  void register_both_units() {
+    write_register("Substation;Unit;Cost;Inhibited\n{0};2;0,2;yes\n{0};1;;no");
+    files.max_generation_trip_mw = 35;
+    commit_files();
+  }
+
+  const TemporaryDirectory directory;
+  GridModel model;
+  Settings settings;
+  ModelFiles files;
+};
+
+TEST_F(UnitRegisterTest, RegistersEachRowWithItsCostAndInhibit) {
+  register_both_units();
+  EXPECT_THAT(model.trippable_units,
+              ElementsAre(TrippableUnit{UnitId{1}}, TrippableUnit{UnitId{2}, 0.2}));
+  EXPECT_EQ(model.max_generation_trip_mw, 35);
+  EXPECT_THAT(settings.inhibited_units, ElementsAre(UnitId{2}));
+}
+
+TEST_F(UnitRegisterTest, ExportListsEveryUnitAndChangesNothingWhenCommitted) {
+  register_both_units();
+  const std::string text = get_unit_register().export_csv(model, settings);
+  EXPECT_EQ(std::ranges::count(text, '\n'), 4);
+  files.units_file = write_file("units.csv", text);
+  EXPECT_THAT(commit_files(), IsEmpty());
+}
+
+TEST_F(UnitRegisterTest, ChangeNamesTheUnitAndTheField) {
+  register_both_units();
+  write_register("substation,unit,cost\n{0},1,0.5\n{0},2,");
+  const Json changes = commit_files();
+  ASSERT_EQ(changes.size(), 1);
+  EXPECT_EQ(changes[0].at("id"), 1);
+  EXPECT_EQ(changes[0].at("fields"),
+            Json::parse(R"([{"field":"cost","before":0.05,"after":0.5}])"));
+}
+
+TEST_F(UnitRegisterTest, InhibitOutlastsTheRegistrationAndARollback) {
+  register_both_units();
+  write_register("substation,unit,contracted,inhibited\n{0},2,no,no");
+  commit_files();
+  EXPECT_THAT(model.trippable_units, IsEmpty());
+  write_register("substation,unit,inhibited\n{0},2,no");
+  commit_files();
+  EXPECT_THAT(settings.inhibited_units, ElementsAre(UnitId{2}));
+
+  Settings earlier = make_default_settings(model);
+  copy_exemptions(settings, earlier);
+  EXPECT_THAT(earlier.inhibited_units, ElementsAre(UnitId{2}));
+}
+
+TEST_F(UnitRegisterTest, PatchLiftsTheLastInhibit) {
+  register_both_units();
+  const Json patch = make_settings_patch(model, settings, make_default_settings(model));
+  EXPECT_THAT(apply_settings_change(model, settings, patch).inhibited_units, IsEmpty());
+}
+
+TEST_F(UnitRegisterTest, CaseInAnotherOrderKeepsTheRegister) {
+  register_both_units();
+  const std::vector<TrippableUnit> expected = model.trippable_units;
+  write_case(plant_generators, first_generator);
+  files.contingencies_file =
+      write_file("contingencies.csv", get_contingency_register().export_csv(model, settings));
+  commit_files();
+  EXPECT_EQ(model.trippable_units, expected);
+  EXPECT_EQ(model.max_generation_trip_mw, 35);
+}
+
+TEST_F(UnitRegisterTest, RetiredGeneratorLeavesTheRegister) {
+  register_both_units();
+  GridModel proposed = model;
+  proposed.generators[2].is_retired = true;
+  EXPECT_THAT(merge_model(model, proposed).trippable_units, ElementsAre(TrippableUnit{UnitId{1}}));
+}
+
+TEST_F(UnitRegisterTest, FaultyFileNamesItsLineOrTheMissingOption) {
+  for (const auto& [text, message] : std::vector<std::pair<std::string, std::string>>{
+           {"substation,unit\n{0},1", "--max-generation-trip-mw is required"},
+           {"substation,cost\n{0},1",
+            "units.csv:2: circuit is empty, but must choose one of 1 to 2"},
+           {"substation,unit\n{0},1\n{0},1", "whose unit is that of line 2"},
+           {"substation,unit,cost\n{0},1,0", "units.csv:2: cost is '0'"},
+           {"substation,unit,response_ms\n{0},1,900", "units.csv:2: response_ms is '900'"},
+           {"substation,unit,under contract\n{0},1,no", "under contract"}}) {
+    write_register(text);
+    EXPECT_THAT([&] { commit_files(); }, ThrowsMessage<InputError>(HasSubstr(message))) << text;
+  }
+}
+
+TEST_F(UnitRegisterTest, ArgumentNamesOneUnit) {
+  register_both_units();
+  model.generators[0].asset_key = "G-North";
+  model.generators[1].asset_key = "2";
+  EXPECT_EQ(resolve_unit_argument(model, "g-north"), UnitId{0});
+  EXPECT_EQ(resolve_unit_argument(model, "id:2"), UnitId{2});
+  EXPECT_EQ(resolve_unit_argument(model, "asset:2"), UnitId{1});
+  for (const std::string& text : {std::string("2"), get_plant_name()}) {
+    EXPECT_THAT([&] { resolve_unit_argument(model, text); },
+                ThrowsMessage<InputError>(HasSubstr("can mean the generators 1, 2")));
+  }
+  EXPECT_THAT([&] { resolve_unit_argument(model, "3"); },
+              ThrowsMessage<InputError>(HasSubstr("'3' is not a generator's ID")));
+}
+
+}  // namespace
+}  // namespace ras::rasctl

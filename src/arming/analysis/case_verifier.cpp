@@ -148,14 +148,34 @@ bool CaseVerifier::complete_balance(const Outage& outage, const ContingencySet& 
     }
     return selected;
   };
+  // The branches that have rejected feeders, each with the MW between its target and its limit.
+  std::vector<std::pair<Outage::Sensitivity, double>> blocking_branches;
   const auto try_add_feeders = [&](std::span<const Rank> ranks) {
     Shed shed = entry_.shed;
     shed.add_feeders(table_.get_outages(), order, ranks);
-    const bool is_harmless = !search_.find_overload(outage, shed);
-    if (is_harmless) {
-      entry_.shed = std::move(shed);
+    if (const std::optional<Loading> overload = search_.find_overload(outage, shed)) {
+      const MonitoredBranch& monitored = table_.get_outages().get_monitored(*overload);
+      if (ranks.size() == 1) {
+        blocking_branches.emplace_back(outage.make_sensitivity(*overload),
+                                       (1 - monitored.target) * monitored.limit_mw);
+      }
+      return false;
     }
-    return is_harmless;
+    entry_.shed = std::move(shed);
+    return true;
+  };
+  // Most feeders fail on such a branch, which takes no power flow to find.
+  const auto try_add_feeder = [&](Rank rank) {
+    const RankedFeeder& feeder = order.feeders[rank];
+    return std::ranges::none_of(
+               blocking_branches,
+               [&](const auto& branch) {
+                 const auto& [sensitivity, gap_mw] = branch;
+                 const double rise_mw = -sensitivity.get_relief(feeder.bus) * feeder.load_mw;
+                 return rise_mw > 0 &&
+                        sensitivity.get_excess_mw(entry_.shed.effect) + rise_mw > gap_mw;
+               }) &&
+           try_add_feeders({&rank, 1});
   };
   // The frequency comes before an overload, so these are shed unless harmless ones are found.
   Amendment amendment = select_feeders([](Rank) { return true; });
@@ -164,7 +184,7 @@ bool CaseVerifier::complete_balance(const Outage& outage, const ContingencySet& 
     is_secure = false;
     if (remedies_.can_optimize && !remedies_.overdue_token.stop_requested()) {
       ++results.optimization_count;
-      Amendment harmless = select_feeders([&](Rank rank) { return try_add_feeders({&rank, 1}); });
+      Amendment harmless = select_feeders(try_add_feeder);
       if (harmless.load_mw >= sufficient_mw) {
         amendment = std::move(harmless);
         is_secure = true;

@@ -26,6 +26,8 @@ TIME_DEPENDENT_RULES = {
     *("P5 lower bound", "P6 tables flow", "P6 degraded flag", "P8 detected loss", "P8 secure grid"),
     *("P1 mixed alarm", "P5 shortfall alarm", "P8 lost site alarm", "P8 outdated alarm"),
     *("P8 overload alarm", "P9 withheld relief", "expect limit", "run complete"),
+    # A stalled plant opens its breakers late, so the loop measures the same deficit again.
+    "P8 frequency loop bound",
 }
 
 SMALL_GRID = {"substations": 60, "zones": 6, "feeders": 300, "contingencies": 20}

@@ -25,6 +25,13 @@ namespace {
 /// Below this load a feeder is not worth a trip, and may be about to export.
 constexpr double min_feeder_mw = 0.001;
 
+std::vector<std::uint32_t> list_overloaded_branches(const ContingencyDetails& single) {
+  std::vector<std::uint32_t> branches(single.overloads.size());
+  std::ranges::transform(single.overloads, branches.begin(), &BranchOverload::branch);
+  std::ranges::sort(branches);
+  return branches;
+}
+
 std::map<ContingencyId, std::vector<FeederId>> list_secure_entries(const DraftTable& draft) {
   std::map<ContingencyId, std::vector<FeederId>> entries;
   for (ContingencyId id = 0; id < draft.get_singles().size(); ++id) {
@@ -36,6 +43,31 @@ std::map<ContingencyId, std::vector<FeederId>> list_secure_entries(const DraftTa
     }
   }
   return entries;
+}
+
+/// Gives each single its previous advice if that is for the same branches, and has not had its turn
+/// for a review. Returns those singles, in ascending order.
+std::vector<ContingencyId> reuse_kept_advice(const KeptSingles& kept, TableDetails& details) {
+  std::vector<ContingencyId> ids;
+  const std::size_t count =
+      kept.is_steady ? std::min(kept.plan->singles.size(), details.contingencies.size()) : 0;
+  for (ContingencyId id = 0; id < count; ++id) {
+    const std::optional<KeptAdvice>& advice = kept.plan->singles[id].advice;
+    if (advice && advice->branches == list_overloaded_branches(details.contingencies[id]) &&
+        !is_review_due(kept.snapshot_time, count, id)) {
+      details.contingencies[id].generator_changes = advice->changes;
+      ids.push_back(id);
+    }
+  }
+  return ids;
+}
+
+void store_advice(const TableDetails& details, TablePlan& plan) {
+  for (ContingencyId id = 0; id < plan.singles.size(); ++id) {
+    if (const ContingencyDetails& single = details.contingencies[id]; !single.overloads.empty()) {
+      plan.singles[id].advice = {list_overloaded_branches(single), single.generator_changes};
+    }
+  }
 }
 
 /// One run of the calculation, or of the search for units.
@@ -105,7 +137,7 @@ class TableCalculation {
 
     export_table(draft, computed);
     const double safe_surplus_mw = compute_safe_surplus_mw(model_, snapshot_);
-    add_storm_budget(draft, limits_, safe_surplus_mw, computed.table.common);
+    add_storm_budget(draft, limits_, safe_surplus_mw, options_.thread_count, computed.table.common);
     if (options_.uses_level_1_rule) {
       add_signed_balance(model_, settings_, order, balance_, limits_, computed.table.common);
       assign_balance_loads(computed.table);
@@ -131,7 +163,10 @@ class TableCalculation {
     if (options_.includes_combinations) {
       secure_named_groups(model_, settings_, options_, order.unit_mw, computed);
     }
-    report_shortfalls(model_, options_, computed);
+    report_shortfalls(model_, options_, computed, reuse_kept_advice(kept, details));
+    if (options_.next_plan != nullptr) {
+      store_advice(details, *options_.next_plan);
+    }
     return computed;
   }
 

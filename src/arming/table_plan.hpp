@@ -19,6 +19,13 @@ struct UnitBaseline {
   double max_relief_mw = 0;
 };
 
+/// The generator advice for an insecure single.
+struct KeptAdvice {
+  /// Those that it is for, in ascending order.
+  std::vector<std::uint32_t> branches;
+  std::vector<GeneratorChange> changes;
+};
+
 struct KeptSingle {
   /// Without the base shed, and without what the local default sheds.
   std::vector<FeederId> feeders;
@@ -35,6 +42,7 @@ struct KeptSingle {
   std::optional<UnitBaseline> baseline;
   /// Those that it was last compared with.
   std::vector<UnitSet> candidates;
+  std::optional<KeptAdvice> advice;
 };
 
 /// Identifies one of the ReliefLists in every table.

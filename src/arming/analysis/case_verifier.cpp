@@ -15,11 +15,22 @@ constexpr double nesting_weight = 0.25;
 
 }  // namespace
 
-CaseVerifier::CaseVerifier(const DraftTable& table, Remedies remedies)
+CaseVerifier::CaseVerifier(const DraftTable& table, Remedies remedies, const BlockNorms* norms)
     : table_(table),
       remedies_(std::move(remedies)),
       entry_(table.make_case_entry()),
-      search_(table.get_outages(), table.get_order()) {}
+      search_(table.get_outages(), table.get_order()) {
+  if (norms != nullptr) {
+    screen_.emplace(table, *norms);
+  }
+}
+
+bool CaseVerifier::passes_screen(const Outage& real_outage, const ContingencySet& contingencies) {
+  const OutageModel& outages = table_.get_outages();
+  return screen_ && screen_->is_secure(real_outage, contingencies, entry_.shed.members) &&
+         (outages.has_unit_gains() ||
+          screen_->is_secure(Outage(outages, contingencies), contingencies, entry_.shed.members));
+}
 
 bool CaseVerifier::verify_case(const ContingencySet& contingencies, double max_shed_mw,
                                VerificationResults& results) {
@@ -72,6 +83,9 @@ bool CaseVerifier::is_entry_secure(const ContingencySet& contingencies) {
   const UnitTrips* const trips = outages.get_unit_trips();
   if (outage.splits_grid() || (trips != nullptr && trips->exceeds_cap(outage.get_units()))) {
     return false;
+  }
+  if (passes_screen(outage, contingencies)) {
+    return true;
   }
   table_.compute_effect(contingencies, entry_);
   return !search_.find_overload(outage, entry_.shed) &&
@@ -201,7 +215,12 @@ bool CaseVerifier::complete_balance(const Outage& outage, const ContingencySet& 
 bool CaseVerifier::secure_branches(const Outage& real_outage, const ContingencySet& contingencies,
                                    VerificationResults& results) {
   const OutageModel& outages = table_.get_outages();
-  table_.compute_entry(contingencies, entry_);
+  table_.compute_members(contingencies, entry_);
+  // A triple is checked only once it is known to fall short.
+  if (contingencies.size() == 2 && passes_screen(real_outage, contingencies)) {
+    return true;
+  }
+  table_.compute_effect(contingencies, entry_);
   if (!table_.can_have_terms(contingencies) || remedies_.is_balance_only) {
     return !search_.find_overload(real_outage, entry_.shed);
   }

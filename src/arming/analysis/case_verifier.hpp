@@ -2,6 +2,7 @@
 
 #include <stop_token>
 
+#include "arming/analysis/block_screen.hpp"
 #include "arming/analysis/overload_search.hpp"
 #include "arming/optimization/draft_table.hpp"
 #include "arming/optimization/relief_bound.hpp"
@@ -33,7 +34,8 @@ struct Remedies {
 /// space, so each thread needs its own.
 class CaseVerifier {
  public:
-  CaseVerifier(const DraftTable& table, Remedies remedies);
+  /// norms may be null. They make the check of a secure set faster.
+  CaseVerifier(const DraftTable& table, Remedies remedies, const BlockNorms* norms = nullptr);
 
   /// Returns whether the set is secure. No amendment takes the entry above max_shed_mw.
   bool verify_case(const ContingencySet& contingencies, double max_shed_mw,
@@ -54,6 +56,8 @@ class CaseVerifier {
   std::optional<Amendment> add_kept_members(const KeptAmendment& kept, double max_shed_mw);
   /// With the members of entry_, with and without gains.
   bool is_entry_secure(const ContingencySet& contingencies);
+  /// The same by the screen alone, which can miss a secure entry.
+  bool passes_screen(const Outage& real_outage, const ContingencySet& contingencies);
   bool secure_branches(const Outage& real_outage, const ContingencySet& contingencies,
                        VerificationResults& results);
   /// Adds the next feeders of the balance list until entry_ has DraftTable::compute_min_load_mw.
@@ -75,6 +79,7 @@ class CaseVerifier {
   double max_shed_mw_ = 0;
   CaseEntry entry_;
   OverloadSearch search_;
+  std::optional<BlockScreen> screen_;
 };
 
 }  // namespace ras

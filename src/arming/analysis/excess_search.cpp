@@ -4,7 +4,10 @@
 
 #include "arming/analysis/excess_search.hpp"
 
+#include <ranges>
+
 #include "arming/analysis/shed_bounds.hpp"
+#include "arming/parallel_for.hpp"
 #include "arming/sort_unique.hpp"
 #include "scheme/table/unit_rule.hpp"
 
@@ -15,15 +18,17 @@ constexpr double tolerance_mw = 1e-3;
 /// The search ends once this many sets of one size could not be reduced.
 constexpr std::size_t max_remaining_count = 1000;
 
-/// One pass over all sets.
 /// After this many reductions of one set, each asks for twice as much.
 constexpr int max_exact_round_count = 100;
+constexpr std::size_t excess_pairs_per_task = 64;
 
+/// One pass over all sets.
 class ExcessSearch {
  public:
-  ExcessSearch(const DraftTable& table, const ShedLimits& limits, const ReduceEntry& reduce_entry)
+  ExcessSearch(const DraftTable& table, const ShedLimits& limits, std::size_t thread_count, const ReduceEntry& reduce_entry)
       : table_(table),
         limits_(limits),
+        thread_count_(thread_count),
         reduce_entry_(reduce_entry),
         entry_(table.make_case_entry()),
         members_(table.get_singles().size()) {
@@ -72,12 +77,15 @@ class ExcessSearch {
   void compute_pair_charges() {
     const auto count = table_.get_constraints().empty() ? 0 : std::ssize(members_);
     pair_charges_mw_.setZero(count, count);
-    for (const DraftConstraint& constraint : table_.get_constraints()) {
-      const auto charges_mw = compute_term_charges_mw(table_, constraint);
+    const auto all_charges_mw = compute_term_charges_mw(table_, thread_count_);
+    for (std::size_t id = 0; id < all_charges_mw.size(); ++id) {
+      const DraftConstraint& constraint = table_.get_constraints()[id];
+      const std::vector<double>& charges_mw = all_charges_mw[id];
       for (std::size_t index = 0; index < charges_mw.size(); ++index) {
         if (const ContingencySet& set = constraint.terms[index].term.contingencies;
             set.size() == 2) {
           pair_charges_mw_(set[1], set[0]) += float(charges_mw[index]);
+          pair_charges_mw_(set[0], set[1]) = pair_charges_mw_(set[1], set[0]);
           amended_pairs_.push_back(set);
         }
       }
@@ -102,12 +110,48 @@ class ExcessSearch {
     for (std::size_t size = 1; size <= ContingencySet::max_size; ++size) {
       extend_set({}, size, 0, slack_mw);
     }
-    // A triple is found from its pair with the largest charge.
-    for (const ContingencySet& pair : amended_pairs_) {
-      check_set(pair);
-      extend_set(pair, 1, 0,
-                 slack_mw - shares_mw[pair[0]] - shares_mw[pair[1]] -
-                     3 * pair_charges_mw_(pair[1], pair[0]));
+    std::vector<std::vector<ContingencySet>> excessive(amended_pairs_.size() / excess_pairs_per_task + 1);
+    run_parallel_chunks(amended_pairs_.size(), excess_pairs_per_task, thread_count_,
+                        [&, entry = entry_](std::size_t begin, std::size_t size) mutable {
+                          for (const ContingencySet& pair : std::span(amended_pairs_).subspan(begin, size)) {
+                            list_excessive_supersets(pair, slack_mw - shares_mw[pair[0]] - shares_mw[pair[1]],
+                                                     entry, excessive[begin / excess_pairs_per_task]);
+                          }
+                        });
+    for (const ContingencySet& set : excessive | std::views::join) {
+      if (remaining_[set.size()].size() < max_remaining_count) {
+        check_set(set);
+      }
+    }
+  }
+
+  /// A triple is found from its pair with the largest charge. slack_mw is what the shares of the
+  /// pair leave.
+  void list_excessive_supersets(const ContingencySet& pair, double slack_mw, CaseEntry& entry,
+                                std::vector<ContingencySet>& sets) const {
+    const double charge_mw = pair_charges_mw_(pair[1], pair[0]);
+    if (charge_mw > slack_mw && compute_excess_mw(pair, entry) > 0) {
+      sets.push_back(pair);
+    }
+    if (members_[pair[0]].depth_mw == 0 && members_[pair[1]].depth_mw == 0) {
+      // Both shares count the feeders that the two entries have in common.
+      slack_mw += table_.get_order().compute_shared_load_mw(table_.get_singles()[pair[0]].shed.members,
+                                                            table_.get_singles()[pair[1]].shed.members);
+    }
+    for (const auto& [share_mw, id] : shares_) {
+      if (share_mw + 3 * charge_mw <= slack_mw) {
+        return;
+      }
+      const double first_mw = pair_charges_mw_(id, pair[0]);
+      const double second_mw = pair_charges_mw_(id, pair[1]);
+      const bool is_repeat = id == pair[0] || id == pair[1];
+      if (std::max(first_mw, second_mw) <= charge_mw &&
+          share_mw + charge_mw + first_mw + second_mw > slack_mw &&
+          (!is_repeat || members_[id].can_repeat)) {
+        if (const ContingencySet triple = {pair[0], pair[1], id}; compute_excess_mw(triple, entry) > 0) {
+          sets.push_back(triple);
+        }
+      }
     }
   }
 
@@ -163,12 +207,19 @@ class ExcessSearch {
     return total.relief_mw + (depth_mw > 0 ? depth_mw + order.max_overshoot_mw : 0);
   }
 
-  /// Of entry_. Load that is shed in a split-off area does not raise the frequency, but it counts
+  /// Load that is shed in a split-off area does not raise the frequency, but it counts
   /// towards the caps.
-  double compute_excess_mw(const ContingencySet& set, double limit_mw) {
+  double compute_excess_mw(const ContingencySet& set, CaseEntry& entry) const {
+    // A reduction can change the set's units, and with them its limit.
+    const double limit_mw = limits_.compute_max_shed_mw(set) + tolerance_mw;
+    if (bound_load_mw(set) <= limit_mw) {
+      return 0;
+    }
     const ShedOrder& order = table_.get_order();
-    RankSet& members = entry_.shed.members;
-    double cap_excess_mw = order.compute_load_mw(members) - tolerance_mw;
+    table_.compute_members(set, entry);
+    RankSet& members = entry.shed.members;
+    double load_mw = order.compute_load_mw(members);
+    double cap_excess_mw = load_mw - tolerance_mw;
     for (const ContingencyId id : set) {
       cap_excess_mw -= limits_.caps_mw[id];
       for (const LoadCut& cut : limits_.cuts[id]) {
@@ -178,22 +229,17 @@ class ExcessSearch {
         for (const Rank rank : members.list_ranks()) {
           if (cut.is_inside[order.feeders[rank].bus]) {
             members.erase(rank);
+            load_mw -= order.feeders[rank].load_mw;
           }
         }
       }
     }
-    return std::max(cap_excess_mw, order.compute_load_mw(members) - limit_mw);
+    return std::max(cap_excess_mw, load_mw - limit_mw);
   }
 
   void check_set(const ContingencySet& set) {
     for (int round = 0;; ++round) {
-      // A reduction can change the set's units, and with them its limit.
-      const double limit_mw = limits_.compute_max_shed_mw(set) + tolerance_mw;
-      if (bound_load_mw(set) <= limit_mw) {
-        return;
-      }
-      table_.compute_members(set, entry_);
-      const double excess_mw = compute_excess_mw(set, limit_mw);
+      const double excess_mw = compute_excess_mw(set, entry_);
       if (excess_mw <= 0) {
         return;
       }
@@ -210,6 +256,7 @@ class ExcessSearch {
 
   const DraftTable& table_;
   const ShedLimits& limits_;
+  std::size_t thread_count_;
   const ReduceEntry& reduce_entry_;
   CaseEntry entry_;
   /// By contingency.
@@ -218,7 +265,7 @@ class ExcessSearch {
   /// In descending order: the most that a contingency adds to a load, less its allowance.
   std::vector<std::pair<double, ContingencyId>> shares_;
   std::vector<ContingencySet> amended_pairs_;
-  /// The row is the larger ID.
+  /// Symmetric.
   Eigen::ArrayXXf pair_charges_mw_;
   /// By size.
   std::vector<std::vector<ContingencySet>> remaining_{ContingencySet::max_size + 1};
@@ -232,10 +279,17 @@ std::vector<ContingencySet> reduce_excessive_entries(const DraftTable& table,
                                                      const ReduceEntry& reduce_entry) {
   // A reduced single can have other feeders, so only a pass with no change is a proof.
   while (true) {
-    if (ExcessSearch search(table, limits, reduce_entry); !search.run()) {
+    if (ExcessSearch search(table, limits, 1, reduce_entry); !search.run()) {
       return search.list_remaining_sets();
     }
   }
+}
+
+std::vector<ContingencySet> reduce_excessive_terms(const DraftTable& table, const ShedLimits& limits,
+                            std::size_t thread_count, const ReduceEntry& reduce_entry) {
+  ExcessSearch search(table, limits, thread_count, reduce_entry);
+  search.run();
+  return search.list_remaining_sets();
 }
 
 }  // namespace ras

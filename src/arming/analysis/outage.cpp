@@ -92,8 +92,7 @@ double Outage::compute_max_overload_mw(const FlowVector& shed_effect) const {
   return overload_mw;
 }
 
-void Outage::compute_max_excesses(const FlowVector& flows, const FlowVector& thresholds,
-                                  FlowVector& excesses) const {
+Outage::MarginWeights Outage::compute_margin_weights() const {
   const FlowVector& max_margins = model_->exposure_.get_max_margins();
   const float deficit_mw =
       units_.empty() ? deficit_mw_ : UnitEffects::max_imbalance_factor * deficit_mw_;
@@ -104,12 +103,19 @@ void Outage::compute_max_excesses(const FlowVector& flows, const FlowVector& thr
                  (max_margins[row] + model_->bound_capacity_effect(row, deficit_mw) +
                   model_->unit_effects_.bound_error(units_, {{row, row, row, row}, {1}}));
   }
+  return {drifts_mw, deficit_mw};
+}
+
+void Outage::compute_max_excesses(const FlowVector& flows, const FlowVector& thresholds,
+                                  FlowVector& excesses) const {
+  const FlowVector& max_margins = model_->exposure_.get_max_margins();
+  const MarginWeights weights = compute_margin_weights();
   const Eigen::Index count = std::ssize(model_->monitored_);
   excesses.resize(flows.size());
   // With no deficit, the slopes have a factor of 0, and may not exist.
   const FlowVector& slopes =
       deficit_mw_ > 0 ? model_->capacity_effect_.get_slope_magnitudes() : max_margins;
-  run_vectorized([=, excess = excesses.data(), flow = flows.data(), threshold = thresholds.data(),
+  run_vectorized([=, drifts_mw = weights.drifts_mw, deficit_mw = weights.deficit_mw, excess = excesses.data(), flow = flows.data(), threshold = thresholds.data(),
                   margin = max_margins.data(), slope = slopes.data(),
                   min_margin = model_->min_margin_, first = get_column(0), second = get_column(1),
                   third = get_column(2)] {

@@ -29,6 +29,7 @@ constexpr float min_gap = 0.004F;
 constexpr float max_gap = 0.01F;
 /// They change the margin as well, so the gap is at least this share of it.
 constexpr float min_gap_margin_share = 0.15F;
+constexpr std::array row_order_loadings = {0.85, 0.7, 0.5};
 
 Eigen::ArrayXf list_zone_drifts(const GridModel& model, const Settings& settings,
                                 std::span<const float> measured_drifts) {
@@ -55,6 +56,7 @@ std::vector<BusInjection> list_sheddable_loads(const GridModel& model, const Ope
 
 std::vector<MonitoredBranch> list_monitored_branches(const GridModel& model,
                                                      const Topology& topology,
+                                                     const FlowSolution& solution,
                                                      std::span<const double> limits_mw) {
   std::vector<MonitoredBranch> monitored;
   for (std::uint32_t branch = 0; branch < model.branches.size(); ++branch) {
@@ -64,6 +66,11 @@ std::vector<MonitoredBranch> list_monitored_branches(const GridModel& model,
       monitored.push_back({branch, rating_mw});
     }
   }
+  // The heavily loaded rows come first, so that they spoil few blocks of a BlockScreen.
+  std::ranges::stable_sort(monitored, {}, [&](const MonitoredBranch& item) {
+    const double loading = std::abs(solution.branch_flow_mw[item.branch]) / item.limit_mw;
+    return std::ranges::count_if(row_order_loadings, [&](double step) { return loading < step; });
+  });
   return monitored;
 }
 
@@ -114,7 +121,7 @@ OutageModel::OutageModel(const GridModel& model, const PowerFlow& power_flow,
                          const OperatingPoint& point, const FlowSolution& solution,
                          const Settings& settings, const OutageOptions& options)
     : monitored_(
-          list_monitored_branches(model, power_flow.get_topology(), options.branch_limits_mw)),
+          list_monitored_branches(model, power_flow.get_topology(), solution, options.branch_limits_mw)),
       sensitivities_(make_sensitivities(model, power_flow, monitored_)),
       exposure_(model, sensitivities_, point,
                 list_zone_drifts(model, settings, options.measured_drifts), options.thread_count),
@@ -173,13 +180,13 @@ std::vector<ContingencyId> OutageModel::list_own_contingencies(std::uint32_t row
 }
 
 void OutageModel::find_own_rows(const GridModel& model, const RadialLines& radial_lines) {
-  std::vector<std::optional<std::uint32_t>> branch_rows(model.branches.size());
+  branch_rows_.resize(model.branches.size());
   for (std::uint32_t row = 0; row < monitored_.size(); ++row) {
-    branch_rows[monitored_[row].branch] = row;
+    branch_rows_[monitored_[row].branch] = row;
   }
   for (const Contingency& contingency : model.contingencies) {
     const bool is_line = contingency.kind == ContingencyKind::line;
-    const auto row = is_line ? branch_rows[contingency.element] : std::nullopt;
+    const auto row = is_line ? branch_rows_[contingency.element] : std::nullopt;
     own_rows_.push_back(row ? std::vector{*row} : std::vector<std::uint32_t>{});
   }
   for (const ContingencyId id : radial_lines.get_lines()) {

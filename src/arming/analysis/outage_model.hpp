@@ -87,9 +87,7 @@ class OutageModel {
   std::uint32_t get_monitored_count() const { return monitored_.size(); }
   /// nullopt if the branch is open or has no rating.
   std::optional<std::uint32_t> find_row(std::uint32_t branch) const {
-    const auto found = std::ranges::equal_range(monitored_, branch, {}, &MonitoredBranch::branch);
-    return found.empty() ? std::nullopt
-                         : std::optional<std::uint32_t>(found.begin() - monitored_.begin());
+    return branch < branch_rows_.size() ? branch_rows_[branch] : std::nullopt;
   }
   std::uint32_t get_element_row(ContingencyId contingency) const {
     return monitored_.size() + contingency;
@@ -154,6 +152,8 @@ class OutageModel {
   void raise_limit(std::uint32_t row, float limit);
 
   std::vector<MonitoredBranch> monitored_;
+  /// By branch.
+  std::vector<std::optional<std::uint32_t>> branch_rows_;
   ShedSensitivities sensitivities_;
   DriftExposure exposure_;
   CapacityEffect capacity_effect_;
@@ -218,6 +218,13 @@ class Outage {
   /// threshold. They hold for any shed.
   void compute_max_excesses(const FlowVector& flows, const FlowVector& thresholds,
                             FlowVector& excesses) const;
+  /// The weights in that bound of the magnitudes of the members' outage columns, padded with 0, and
+  /// of the slopes of the CapacityEffect.
+  struct MarginWeights {
+    Eigen::Vector3f drifts_mw = Eigen::Vector3f::Zero();
+    float deficit_mw = 0;
+  };
+  MarginWeights compute_margin_weights() const;
   bool opens_row(std::uint32_t row) const;
   /// A monitored row after the outages, from the rows before them.
   RowSum make_row_sum(std::uint32_t row) const;

@@ -1,5 +1,7 @@
 #include "arming/analysis/shed_bounds.hpp"
 
+#include "arming/parallel_for.hpp"
+
 namespace ras {
 
 // The prefix is the one in which the members outweigh the other feeders most.
@@ -22,10 +24,12 @@ SingleBound bound_single(const ShedOrder& order, const RankSet& members, std::ui
   return bound;
 }
 
+namespace {
+
 // The level is the sum of the active weights, so each term pays its weight's share of the load. Its
 // charge is its weight times the largest ratio of load to level, from its own level up. That load
 // leaves out the single entries of its members, which are shed whenever the term is active.
-std::vector<double> compute_term_charges_mw(const DraftTable& table,
+std::vector<double> compute_constraint_charges_mw(const DraftTable& table,
                                             const DraftConstraint& constraint) {
   const std::size_t max_depth = constraint.compute_max_depth();
   std::vector<double> charges_mw;
@@ -45,6 +49,17 @@ std::vector<double> compute_term_charges_mw(const DraftTable& table,
     }
     charges_mw.push_back(draft.term.weight * max_ratio);
   }
+  return charges_mw;
+}
+
+}  // namespace
+
+std::vector<std::vector<double>> compute_term_charges_mw(const DraftTable& table,
+                                                         std::size_t thread_count) {
+  std::vector<std::vector<double>> charges_mw(table.get_constraints().size());
+  run_parallel_for(charges_mw.size(), thread_count, [&](std::size_t index) {
+    charges_mw[index] = compute_constraint_charges_mw(table, table.get_constraints()[index]);
+  });
   return charges_mw;
 }
 

@@ -20,9 +20,8 @@ struct SingleBound {
 /// members is the entry, or a part of it.
 SingleBound bound_single(const ShedOrder& order, const RankSet& members, std::uint32_t loss);
 
-/// By term. The load that the constraint adds to the single entries is at most the sum over its
+/// By constraint and term. The load that a constraint adds to the single entries is at most the sum over its
 /// active terms.
-std::vector<double> compute_term_charges_mw(const DraftTable& table,
-                                            const DraftConstraint& constraint);
+std::vector<std::vector<double>> compute_term_charges_mw(const DraftTable& table, std::size_t thread_count);
 
 }  // namespace ras

@@ -15,7 +15,7 @@ ShedEnvelope::ShedEnvelope(const DraftTable& table, const std::vector<Contingenc
   for (const ContingencyId id : participants) {
     table.compute_members({id}, entry);
     const std::vector<Rank> ranks = entry.shed.members.list_ranks();
-    entry_sizes_[id] = {table.compute_max_loss(id), ranks.size()};
+    entry_sizes_[id] = {table.get_max_loss(id), ranks.size()};
     add_list(table.get_order(), ranks, {{ranks.size(), id}});
   }
   add_balance_list(table, participants);
@@ -81,7 +81,7 @@ void ShedEnvelope::add_balance_list(const DraftTable& table,
                                     const std::vector<ContingencyId>& participants) {
   const CommonSection& common = table.get_common();
   const ShedOrder& order = table.get_order();
-  const auto get_loss = [&](ContingencyId id) { return table.compute_max_loss(id); };
+  const auto get_loss = [&](ContingencyId id) { return table.get_max_loss(id); };
   std::vector<ContingencyId> losses = participants;
   std::erase_if(losses, [&](ContingencyId id) { return get_loss(id) == 0; });
   std::ranges::stable_sort(losses, std::greater{}, get_loss);
@@ -111,14 +111,14 @@ void ShedEnvelope::mark_reserves(const DraftTable& table, std::vector<Contingenc
   const CommonSection& common = table.get_common();
   const auto get_reserve = [&](ContingencyId id) { return sum_reserves(common.contingencies[id]); };
   std::erase_if(participants, [&](ContingencyId id) {
-    return get_reserve(id) == 0 || table.compute_max_loss(id) > 0;
+    return get_reserve(id) == 0 || table.get_max_loss(id) > 0;
   });
   std::ranges::stable_sort(participants, std::greater{}, get_reserve);
   for (auto first = losses.begin(); first != losses.end(); ++first) {
     const std::int64_t deficit =
-        std::int64_t(table.compute_max_loss(*first)) - common.balance_headroom;
+        std::int64_t(table.get_max_loss(*first)) - common.balance_headroom;
     const std::int64_t third_loss =
-        first + 1 == losses.end() ? 0 : std::int64_t(table.compute_max_loss(first[1]));
+        first + 1 == losses.end() ? 0 : std::int64_t(table.get_max_loss(first[1]));
     if (deficit + third_loss <= 0) {
       return;
     }

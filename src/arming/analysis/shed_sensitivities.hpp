@@ -34,6 +34,7 @@ class ShedSensitivities {
                     std::span<const std::uint32_t> branches);
 
   Eigen::Index get_row_count() const { return std::ssize(rows_); }
+  std::size_t get_bus_count() const { return bus_count_; }
   /// Must precede the first get_row and add_effect.
   void scale_row(std::uint32_t row, double factor);
 
@@ -45,6 +46,8 @@ class ShedSensitivities {
   Eigen::VectorXd solve_effect(std::span<const BusInjection> injections) const;
   /// By bus: the effect of 1 MW. Computed on first use.
   const Eigen::ArrayXf& get_row(std::uint32_t row) const;
+  /// By row: the effect of 1 MW at the bus. Computed on first use.
+  const Eigen::ArrayXf& get_column(BusIndex bus) const;
   /// Up to row_block_size rows, each times factor. The rest of the block is 0.
   void compute_block(std::span<const std::uint32_t> rows, double factor, RowBlock& block) const;
 
@@ -66,7 +69,6 @@ class ShedSensitivities {
 
   template <typename Scalar>
   void add_solved_effect(std::span<const BusInjection> injections, Scalar* effect) const;
-  const Eigen::ArrayXf& get_column(BusIndex bus) const;
   /// The matrix is symmetric, so the angles after these injections are the row times factor.
   std::vector<BusInjection> list_adjoint_injections(std::uint32_t row, double factor) const;
 

@@ -45,7 +45,7 @@ TransferBounds::TransferBounds(const SearchScope& scope)
   for (const ContingencyId id : scope.participants) {
     couplings_.col(id) = outages.get_outage_columns().col(id).tail(count);
     couplings_(id, id) = 0;
-    loses_supply_[id] = scope.table.compute_max_loss(id) > 0 ? 1 : 0;
+    loses_supply_[id] = scope.table.get_max_loss(id) > 0 ? 1 : 0;
     unshed_powers_mw_[id] = float(scope.applies_gains ? outages.get_gain(id) : 1) *
                             outages.get_intact_flows()[outages.get_element_row(id)];
     scope.table.compute_members({id}, entry);

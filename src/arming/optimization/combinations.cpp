@@ -2,6 +2,7 @@
 
 #include "arming/analysis/coupled_triples.hpp"
 #include "arming/analysis/excess_search.hpp"
+#include "arming/analysis/miscounted_triples.hpp"
 #include "arming/analysis/pair_filter.hpp"
 #include "arming/analysis/triple_search.hpp"
 #include "arming/parallel_for.hpp"
@@ -36,6 +37,8 @@ constexpr std::size_t max_triple_count = 3000;
 
 /// See TripleSearchOptions::max_work_count.
 constexpr std::uint64_t amendment_work_count = 20;
+/// Each table with a deadline restores and encodes these. The coupled ones come first.
+constexpr std::size_t max_kept_triple_count = 50'000;
 
 /// amendments are in ascending order. Null if the set has none.
 const KeptAmendment* find_amendment(std::span<const KeptAmendment> amendments,
@@ -83,7 +86,7 @@ class CombinationSearch {
   void run() {
     const std::vector<ContingencySet> pairs = list_dependent_pairs();
     secure_pairs(pairs);
-    reduce_excessive_entries(table_, limits_, [&](const ContingencySet& set, double) {
+    reduce_excessive_terms(table_, limits_, thread_count_, [&](const ContingencySet& set, double) {
       return remove_largest_amendment(set);
     });
     if (options_.next_plan != nullptr) {
@@ -183,7 +186,7 @@ class CombinationSearch {
     }
     verify_cases(selected);
     std::vector<ContingencySet> miscounted;
-    std::ranges::set_difference(list_miscounted_triples(pairs), selected,
+    std::ranges::set_difference(find_miscounted_triples(pairs), selected,
                                 std::back_inserter(miscounted));
     verify_cases(miscounted, true);
     const std::vector<ContingencySet> unit_triples =
@@ -202,7 +205,8 @@ class CombinationSearch {
   /// Each table completes the balance itself, so only the amendments for branches are kept.
   void store_triples(std::span<const ContingencySet> insecure, TriplePlan& plan) const {
     for (const Amendment& amendment : amendments_) {
-      if (!amendment.weights.empty() || !amendment.plan.binding_branches.empty()) {
+      if ((!amendment.weights.empty() || !amendment.plan.binding_branches.empty()) &&
+          plan.amendments.size() < max_kept_triple_count) {
         plan.amendments.push_back(keep_amendment(table_.get_order(), amendment));
       }
     }
@@ -237,7 +241,7 @@ class CombinationSearch {
       }
     }
     std::vector<ContingencySet> miscounted;
-    std::ranges::set_difference(list_miscounted_triples(pairs), restored,
+    std::ranges::set_difference(find_miscounted_triples(pairs), restored,
                                 std::back_inserter(miscounted));
     verify_cases(miscounted, true);
     // The search that found them has applied the budgets.
@@ -284,33 +288,8 @@ class CombinationSearch {
     return true;
   }
 
-  /// The triples in which a pair's terms shed the feeders that a later loss of supply counts on.
-  std::vector<ContingencySet> list_miscounted_triples(std::span<const ContingencySet> pairs) const {
-    std::vector<std::vector<ContingencySet>> triples(pairs.size());
-    run_parallel_for(pairs.size(), thread_count_, [&](std::size_t index) {
-      const ContingencySet& pair = pairs[index];
-      const double load_mw = table_.get_amended_load_mw(pair) - limits_.max_miscounted_mw;
-      if (load_mw <= 0 || load_mw <= table_.compute_unamended_load_mw(pair)) {
-        return;
-      }
-      CaseEntry entry = table_.make_case_entry();
-      for (const ContingencyId id : participants_) {
-        if (id == pair[0] || id == pair[1] || table_.compute_max_loss(id) == 0) {
-          continue;
-        }
-        ContingencySet triple = pair;
-        triple.insert(id);
-        if (const double sufficient_mw =
-                table_.compute_min_load_mw(triple) - limits_.max_miscounted_mw;
-            sufficient_mw > 0) {
-          table_.compute_members(triple, entry);
-          if (table_.get_order().compute_load_mw(entry.shed.members) < sufficient_mw) {
-            triples[index].push_back(triple);
-          }
-        }
-      }
-    });
-    return merge_unique(triples);
+  std::vector<ContingencySet> find_miscounted_triples(std::span<const ContingencySet> pairs) const {
+    return list_miscounted_triples(table_, participants_, pairs, limits_.max_miscounted_mw, thread_count_);
   }
 
   std::optional<std::vector<ContingencySet>> find_triples(bool applies_gains,
@@ -350,7 +329,7 @@ class CombinationSearch {
           .relief_bound = limits_.relief_bound};
       std::vector<VerificationResults> tasks((batch.size() + cases_per_task - 1) / cases_per_task);
       run_parallel_chunks(batch.size(), cases_per_task, thread_count_,
-                          [&, verifier = CaseVerifier(table_, remedies)](std::size_t begin,
+                          [&, verifier = CaseVerifier(table_, remedies, &norms_)](std::size_t begin,
                                                                          std::size_t size) mutable {
                             for (const ContingencySet& contingencies : batch.subspan(begin, size)) {
                               process_case(verifier, contingencies, tasks[begin / cases_per_task]);
@@ -440,6 +419,7 @@ class CombinationSearch {
   std::vector<Amendment> amendments_;
   VerificationSummary& summary_;
   PairSet insecure_pairs_;
+  BlockNorms norms_{table_};
   /// Of the armed singles, in descending order.
   std::vector<std::pair<double, ContingencyId>> surpluses_mw_;
   std::size_t amendment_budget_ = get_budget(max_amendment_size);

@@ -1,5 +1,7 @@
 #include "arming/optimization/draft_table.hpp"
 
+#include <utility>
+
 #include "arming/analysis/pair_set.hpp"
 #include "scheme/table/entry.hpp"
 #include "scheme/table/unit_rule.hpp"
@@ -16,6 +18,10 @@ void insert_list_members(const DraftConstraint& list, std::uint64_t lower_level,
   }
 }
 
+std::uint64_t compute_max_loss(const CommonSection& common, const ContingencyRule& rule) {
+  return rule.units.empty() ? rule.loss : std::max(sum_unit_losses(common, rule), sum_reserves(rule));
+}
+
 }  // namespace
 
 DraftTable::DraftTable(const OutageModel& outages, const ShedOrder& order, CommonSection common)
@@ -23,18 +29,16 @@ DraftTable::DraftTable(const OutageModel& outages, const ShedOrder& order, Commo
       order_(order),
       common_(std::move(common)),
       singles_(common_.contingencies.size()),
+      max_losses_(singles_.size()),
       relief_lists_(outages, order, singles_),
-      pair_weights_(singles_.size()) {}
+      pair_weights_(singles_.size()) {
+  std::ranges::transform(common_.contingencies, max_losses_.begin(),
+                         [&](const ContingencyRule& rule) { return compute_max_loss(common_, rule); });
+}
 
 std::uint64_t DraftTable::get_level(const DraftConstraint& list, const CaseEntry& entry) const {
   const auto index = list_indices_.find(&list);
   return index == list_indices_.end() ? 0 : entry.levels[index->second];
-}
-
-std::uint64_t DraftTable::compute_max_loss(ContingencyId id) const {
-  const ContingencyRule& rule = common_.contingencies[id];
-  return rule.units.empty() ? rule.loss
-                            : std::max(sum_unit_losses(common_, rule), sum_reserves(rule));
 }
 
 std::uint64_t DraftTable::compute_loss(const ContingencySet& contingencies) const {
@@ -60,13 +64,13 @@ void DraftTable::index_last_term(std::uint32_t constraint) {
 }
 
 void DraftTable::set_single(ContingencyId id, ContingencyRule rule, SingleEntry single) {
+  max_losses_[id] = compute_max_loss(common_, rule);
   common_.contingencies[id] = std::move(rule);
   singles_[id] = std::move(single);
 }
 
 double DraftTable::get_amended_load_mw(const ContingencySet& pair) const {
-  const auto found = amended_pair_loads_mw_.find(pair);
-  return found == amended_pair_loads_mw_.end() ? 0 : found->second;
+  return amended_pair_loads_mw_.size() == 0 ? 0 : amended_pair_loads_mw_(pair[1], pair[0]);
 }
 
 bool DraftTable::remove_amendment(const ContingencySet& pair) {
@@ -77,12 +81,15 @@ bool DraftTable::remove_amendment(const ContingencySet& pair) {
                   [&](const DraftTerm& draft) { return draft.term.contingencies == pair; });
   }
   weights.erase(own.begin(), own.end());
-  return amended_pair_loads_mw_.erase(pair) > 0;
+  return get_amended_load_mw(pair) > 0 && std::exchange(amended_pair_loads_mw_(pair[1], pair[0]), 0) > 0;
 }
 
 void DraftTable::add_amendment(const Amendment& amendment) {
   if (amendment.contingencies.size() == 2) {
-    amended_pair_loads_mw_[amendment.contingencies] = amendment.load_mw;
+    if (amended_pair_loads_mw_.size() == 0) {
+      amended_pair_loads_mw_.setZero(std::ssize(singles_), std::ssize(singles_));
+    }
+    amended_pair_loads_mw_(amendment.contingencies[1], amendment.contingencies[0]) = amendment.load_mw;
   } else {
     amended_triples_.emplace_back(amendment.contingencies, amendment.load_mw);
   }
@@ -138,13 +145,14 @@ void DraftTable::compute_effect(const ContingencySet& contingencies, CaseEntry& 
   });
   entry.shed.effect.setZero();
   add_scaled_vectors({effects.data(), contingencies.size()}, entry.shed.effect);
-  outages_.get_sensitivities().add_recurring_effect(
-      list_corrections(contingencies, entry.shed.members), entry.shed.effect);
+  std::vector<BusInjection> corrections;
+  list_corrections(contingencies, entry.shed.members, corrections);
+  outages_.get_sensitivities().add_recurring_effect(corrections, entry.shed.effect);
 }
 
-std::vector<BusInjection> DraftTable::list_corrections(const ContingencySet& contingencies,
-                                                       const RankSet& members) const {
-  std::vector<BusInjection> corrections;
+void DraftTable::list_corrections(const ContingencySet& contingencies, const RankSet& members,
+                                  std::vector<BusInjection>& corrections) const {
+  corrections.clear();
   members.visit_words([&](std::size_t index, std::uint64_t word) {
     std::uint64_t counted = 0;
     std::uint64_t repeated = 0;
@@ -159,16 +167,28 @@ std::vector<BusInjection> DraftTable::list_corrections(const ContingencySet& con
         return singles_[id].shed.members.contains(rank);
       });
       const RankedFeeder& feeder = order_.feeders[rank];
-      corrections.push_back({feeder.bus, static_cast<double>(1 - count) * feeder.load_mw});
+      if (corrections.empty() || corrections.back().bus != feeder.bus) {
+        corrections.push_back({feeder.bus, 0});
+      }
+      corrections.back().power_mw += static_cast<double>(1 - count) * feeder.load_mw;
     }
   });
-  return corrections;
+}
+
+std::size_t DraftTable::compute_balance_depth(const ContingencySet& contingencies) const {
+  std::uint64_t max_loss = 0;
+  for (const ContingencyId id : contingencies) {
+    max_loss += max_losses_[id];
+  }
+  return max_loss <= common_.balance_headroom
+             ? 0
+             : order_.get_depth(
+                   compute_balance_level(common_, {contingencies.begin(), contingencies.end()}));
 }
 
 void DraftTable::insert_balance_members(const ContingencySet& contingencies,
                                         RankSet& members) const {
-  members.insert_prefix(order_.get_depth(
-      compute_balance_level(common_, {contingencies.begin(), contingencies.end()})));
+  members.insert_prefix(compute_balance_depth(contingencies));
 }
 
 void DraftTable::insert_unamended_members(const ContingencySet& contingencies,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unordered_map>
+
 #include "arming/optimization/relief_list.hpp"
 
 namespace ras {
@@ -58,7 +60,7 @@ class DraftTable {
 
   /// The most that the contingency adds to a balance level, apart from the reserves of a line that
   /// trips no unit.
-  std::uint64_t compute_max_loss(ContingencyId id) const;
+  std::uint64_t get_max_loss(ContingencyId id) const { return max_losses_[id]; }
   /// The loss that the balance counts for the set, with each of its units once.
   std::uint64_t compute_loss(const ContingencySet& contingencies) const;
 
@@ -71,6 +73,13 @@ class DraftTable {
   void compute_members(const ContingencySet& contingencies, CaseEntry& entry) const;
   void compute_effect(const ContingencySet& contingencies, CaseEntry& entry) const;
 
+  /// Replaces corrections with the difference between the load of members and the sum of the loads
+  /// of the contingencies' single entries, which members must contain.
+  void list_corrections(const ContingencySet& contingencies, const RankSet& members,
+                        std::vector<BusInjection>& corrections) const;
+
+  /// How many ranks the balance selects.
+  std::size_t compute_balance_depth(const ContingencySet& contingencies) const;
   /// The load that the balance and the single entries select, with no term of a pair.
   double compute_unamended_load_mw(const ContingencySet& contingencies) const;
 
@@ -105,21 +114,21 @@ class DraftTable {
   void insert_balance_members(const ContingencySet& contingencies, RankSet& members) const;
   void insert_unamended_members(const ContingencySet& contingencies, RankSet& members) const;
   void compute_levels(const ContingencySet& contingencies, CaseEntry& entry) const;
-  /// The difference between an entry's load and the sum of the loads of its single entries.
-  std::vector<BusInjection> list_corrections(const ContingencySet& contingencies,
-                                             const RankSet& members) const;
 
   const OutageModel& outages_;
   const ShedOrder& order_;
   CommonSection common_;
   std::vector<SingleEntry> singles_;
+  /// By contingency.
+  std::vector<std::uint64_t> max_losses_;
   mutable ReliefLists relief_lists_;
   std::vector<DraftConstraint> constraints_;
   /// For each relief list that has a term, the index of its copy in constraints_.
-  std::map<const DraftConstraint*, std::uint32_t> list_indices_;
+  std::unordered_map<const DraftConstraint*, std::uint32_t> list_indices_;
   /// By the first contingency, in ascending order of the second.
   std::vector<std::vector<PairWeight>> pair_weights_;
-  std::map<ContingencySet, double> amended_pair_loads_mw_;
+  /// The row is the larger ID. It is empty until the first amendment.
+  Eigen::ArrayXXd amended_pair_loads_mw_;
   std::vector<std::pair<ContingencySet, double>> amended_triples_;
 };
 

@@ -34,6 +34,14 @@ bool RankSet::intersects(const RankSet& other) const {
   return overlap != 0;
 }
 
+std::size_t RankSet::count_shared(const RankSet& other) const {
+  std::size_t count = 0;
+  visit_words([&](std::size_t index, std::uint64_t word) {
+    count += std::popcount(word & other.words_[index]);
+  });
+  return count;
+}
+
 void RankSet::clear() {
   visit_words([&](std::size_t index, std::uint64_t) { words_[index] = 0; });
   std::ranges::fill(used_words_, 0);

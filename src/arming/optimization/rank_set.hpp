@@ -24,10 +24,11 @@ class RankSet {
   void erase(Rank rank) { words_[rank / word_size] &= ~make_bit(rank); }
   /// Inserts every rank below depth.
   void insert_prefix(std::size_t depth);
-  /// Here and in the next two, other must have the same rank_count.
+  /// Here and in the next three, other must have the same rank_count.
   void insert_all(const RankSet& other);
   void erase_all(const RankSet& other);
   bool intersects(const RankSet& other) const;
+  std::size_t count_shared(const RankSet& other) const;
   bool empty() const { return !intersects(*this); }
   void clear();
   std::vector<Rank> list_ranks() const;

@@ -148,10 +148,14 @@ double ShedOrder::compute_load_mw(std::span<const Rank> shed_ranks) const {
 }
 
 double ShedOrder::compute_load_mw(const RankSet& members) const {
+  return compute_shared_load_mw(members, members);
+}
+
+double ShedOrder::compute_shared_load_mw(const RankSet& first, const RankSet& second) const {
   double load_mw = 0;
-  members.visit_words([&](std::size_t index, std::uint64_t word) {
+  first.visit_words([&](std::size_t index, std::uint64_t word) {
     const double* sums_mw = &cumulative_mw[index * RankSet::word_size];
-    while (word != 0) {
+    for (word &= second.get_word(index); word != 0;) {
       // The carry clears the lowest run of ones, and sets the bit after it.
       const std::uint64_t carried = word + (word & -word);
       load_mw += sums_mw[std::countr_zero(carried)] - sums_mw[std::countr_zero(word)];

@@ -89,6 +89,8 @@ struct ShedOrder {
   std::vector<FeederId> list_feeder_ids(std::span<const Rank> shed_ranks) const;
   double compute_load_mw(std::span<const Rank> shed_ranks) const;
   double compute_load_mw(const RankSet& members) const;
+  /// Faster if first is the smaller set.
+  double compute_shared_load_mw(const RankSet& first, const RankSet& second) const;
   std::uint32_t round_up_to_units(double power_mw) const;
   std::uint32_t round_down_to_units(double power_mw) const;
   /// Replaces loads with those of the members. Consecutive ranks at one bus are merged.

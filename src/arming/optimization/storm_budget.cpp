@@ -27,9 +27,9 @@ std::uint32_t get_rounding_step(std::uint32_t weight) {
 }
 
 /// The largest size up to which no set exceeds the limits.
-std::uint32_t count_assured_events(const DraftTable& table, const ShedLimits& limits) {
+std::uint32_t count_assured_events(const DraftTable& table, const ShedLimits& limits, std::size_t thread_count) {
   const std::vector<ContingencySet> excessive =
-      reduce_excessive_entries(table, limits, [](const ContingencySet&, double) { return false; });
+      reduce_excessive_terms(table, limits, thread_count, [](const ContingencySet&, double) { return false; });
   if (!excessive.empty()) {
     return excessive.front().size() - 1;
   }
@@ -72,10 +72,12 @@ void merge_terms(std::vector<Term>& terms) {
 }
 
 /// A small triple goes to the pair that occurs in the most sets, so that few pairs are listed.
-std::vector<Term> list_storm_terms(const DraftTable& table) {
+std::vector<Term> list_storm_terms(const DraftTable& table, std::size_t thread_count) {
   std::vector<Term> terms;
-  for (const DraftConstraint& constraint : table.get_constraints()) {
-    const std::vector<double> charges_mw = compute_term_charges_mw(table, constraint);
+  const auto all_charges_mw = compute_term_charges_mw(table, thread_count);
+  for (std::size_t id = 0; id < all_charges_mw.size(); ++id) {
+    const DraftConstraint& constraint = table.get_constraints()[id];
+    const std::vector<double>& charges_mw = all_charges_mw[id];
     for (std::size_t index = 0; index < charges_mw.size(); ++index) {
       terms.push_back({constraint.terms[index].term.contingencies,
                        table.get_order().round_up_to_units(charges_mw[index])});
@@ -141,7 +143,7 @@ std::vector<Term> list_overlaps(const ShedOrder& order,
 
 }  // namespace
 
-void add_storm_budget(const DraftTable& table, ShedLimits limits, double safe_surplus_mw,
+void add_storm_budget(const DraftTable& table, ShedLimits limits, double safe_surplus_mw, std::size_t thread_count,
                       CommonSection& common) {
   const ShedOrder& order = table.get_order();
   const RankSet shared = find_shared_feeders(table);
@@ -167,11 +169,11 @@ void add_storm_budget(const DraftTable& table, ShedLimits limits, double safe_su
   const bool is_quiet = safe_surplus_mw >= limits.surplus_mw;
   limits.surplus_mw = safe_surplus_mw;
   common.storm = {.assured_count = is_quiet ? std::uint32_t{ContingencySet::max_size}
-                                            : count_assured_events(table, limits),
+                                            : count_assured_events(table, limits, thread_count),
                   .budget = order.round_down_to_units(safe_surplus_mw),
                   .shared_relief = order.round_up_to_units(order.compute_load_mw(shared) +
                                                            order.max_overshoot_mw),
-                  .terms = list_storm_terms(table),
+                  .terms = list_storm_terms(table, thread_count),
                   .overlaps = list_overlaps(order, relief_ranks)};
 }
 

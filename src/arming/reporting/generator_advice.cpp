@@ -195,7 +195,7 @@ std::string describe_advice(const GridModel& model, std::span<const BranchOverlo
 }
 
 void report_shortfalls(const GridModel& model, const ComputeOptions& options,
-                       ComputedTable& computed) {
+                       ComputedTable& computed, std::span<const ContingencyId> advised_singles) {
   TableDetails& details = computed.details;
   report_base_overloads(model, options, details);
   const std::vector<Shortfall> shortfalls = list_shortfalls(model, computed);
@@ -204,7 +204,9 @@ void report_shortfalls(const GridModel& model, const ComputeOptions& options,
   run_parallel_for(shortfalls.size(), options.thread_count, [&](std::size_t index) {
     const std::vector<ContingencyId>& ids = shortfalls[index].contingencies;
     ContingencyDetails& entry = *shortfalls[index].entry;
-    if (options.includes_combinations && !entry.overloads.empty()) {
+    const bool is_advised = ids.size() == 1 && &entry == &details.contingencies[ids[0]] &&
+                            std::ranges::binary_search(advised_singles, ids[0]);
+    if (options.includes_combinations && !entry.overloads.empty() && !is_advised) {
       const CommonSection& common = computed.table.common;
       const EntryPhysics physics(
           model, details, ids,

@@ -31,8 +31,8 @@ std::string describe_advice(const GridModel& model, std::span<const BranchOverlo
                             std::span<const GeneratorChange> changes);
 
 /// Raises base_overload and shortfall from the finished details. A table with combinations also
-/// gets the generator changes for them.
+/// gets the generator changes for them, except for advised_singles, which are in ascending order.
 void report_shortfalls(const GridModel& model, const ComputeOptions& options,
-                       ComputedTable& computed);
+                       ComputedTable& computed, std::span<const ContingencyId> advised_singles = {});
 
 }  // namespace ras

@@ -112,6 +112,7 @@ void report_table(const GridModel& model, const Settings& settings, const FlowSo
     details.base_overloads.push_back(
         {branch, float(std::abs(solution.branch_flow_mw[branch])), float(monitored.limit_mw)});
   }
+  std::ranges::sort(details.base_overloads, {}, &BaseOverload::branch);
   std::vector<ContingencySet> alarmed_cases = summary.insecure_cases;
   for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
     const bool is_secure = !std::ranges::binary_search(summary.insecure_cases, ContingencySet{id});

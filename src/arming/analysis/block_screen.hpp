@@ -1,0 +1,105 @@
+#pragma once
+
+// Checks one set's entry without most of its power flow. The flows and their margins are at most a
+// weighted sum of stored vectors: the effects of the single entries, and the columns of the
+// outages, the units, and the buses at which the entry differs from the sum of its singles. For
+// each block of rows, a vector's norm is its largest share of a row's spare capacity. A block in
+// which the weighted norms add up to less than 1 is secure, and only the others are evaluated.
+
+#include "arming/optimization/draft_table.hpp"
+
+namespace ras {
+
+/// Thread-safe. A norm is computed on first use.
+class BlockNorms {
+ public:
+  static constexpr Eigen::Index block_size = 16;
+
+  struct Operand {
+    /// A flow vector.
+    const float* values = nullptr;
+    /// By block.
+    const float* norms = nullptr;
+  };
+
+  /// The table must outlive this, and its single entries must not change.
+  explicit BlockNorms(const DraftTable& table);
+
+  /// Only whole blocks count, so the last rows are always evaluated.
+  Eigen::Index get_block_count() const { return tight_blocks_.size(); }
+  /// 1 for a block with a row that has no spare capacity, and otherwise 0.
+  const Eigen::ArrayXf& get_tight_blocks() const { return tight_blocks_; }
+  /// By monitored row: its margin with no outage, for any shed.
+  const Eigen::ArrayXf& get_max_margins() const { return max_margins_; }
+
+  Operand get_single_effect(ContingencyId id) const;
+  Operand get_outage_column(ContingencyId id) const;
+  Operand get_unit_column(std::uint32_t unit) const;
+  Operand get_bus_column(BusIndex bus) const;
+  /// Requires a CapacityEffect.
+  Operand get_capacity_slopes() const;
+
+ private:
+  struct CachedNorms {
+    std::once_flag compute_flag;
+    Eigen::ArrayXf norms;
+  };
+
+  Operand make_operand(const float* values, CachedNorms& cached) const;
+
+  const DraftTable& table_;
+  Eigen::ArrayXf max_margins_;
+  /// By row: the inverse of its spare capacity.
+  Eigen::ArrayXf scales_;
+  Eigen::ArrayXf tight_blocks_;
+  mutable std::vector<CachedNorms> singles_;
+  mutable std::vector<CachedNorms> outages_;
+  mutable std::vector<CachedNorms> units_;
+  mutable std::vector<CachedNorms> buses_;
+  mutable CachedNorms slopes_;
+};
+
+/// Holds scratch space, so each thread needs its own.
+class BlockScreen {
+ public:
+  /// Both arguments must outlive this.
+  BlockScreen(const DraftTable& table, const BlockNorms& norms) : table_(table), norms_(norms) {}
+
+  /// True only if no branch is above its limit. It can also be false because a whole power flow
+  /// would be faster. members must contain the single entries of the contingencies, which are
+  /// those of outage, and must not split the grid.
+  bool is_secure(const Outage& outage, const ContingencySet& contingencies, const RankSet& members);
+
+ private:
+  /// It adds flow_weight times its values to the flows, and margin_weight times their magnitudes to
+  /// the bound on the margins.
+  struct WeightedOperand {
+    BlockNorms::Operand operand;
+    float flow_weight = 0;
+    float margin_weight = 0;
+  };
+
+  struct SuspectRow {
+    std::uint32_t row = 0;
+    float flow = 0;
+  };
+
+  /// Returns false if there are too many.
+  bool list_shed_operands(const ContingencySet& contingencies, const RankSet& members);
+  void add_outage_operands(const Outage& outage, const ContingencySet& contingencies);
+  void list_open_blocks();
+  void list_suspect_rows();
+
+  const DraftTable& table_;
+  const BlockNorms& norms_;
+  std::vector<BusInjection> corrections_;
+  std::vector<WeightedOperand> operands_;
+  Eigen::ArrayXf block_bounds_;
+  /// The blocks that the norms do not clear.
+  std::vector<Eigen::Index> open_blocks_;
+  /// The rows that the bound on the margins does not clear.
+  std::vector<SuspectRow> suspect_rows_;
+  std::vector<ShedLoad> shed_loads_;
+};
+
+}  // namespace ras

@@ -30,7 +30,7 @@ struct DriftArguments {
     app.add_option("--seed", seed, "Of the drift and the noise");
     app.add_option("--untrusted-percent", untrusted_percent,
                    "The feeders whose load is estimated, drawn again in each period")
-        ->check(CLI::Range(0, 100));
+        ->check(CLI::Range(0.0, 100.0));
   }
 };
 

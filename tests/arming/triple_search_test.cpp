@@ -3,6 +3,7 @@
 #include <numeric>
 #include <random>
 
+#include "arming/analysis/block_screen.hpp"
 #include "arming/table_plan.hpp"
 #include "tests/arming/arming_fixture.hpp"
 
@@ -156,6 +157,23 @@ TEST_P(TripleSearchTest, ClaimsNothingIfItIsOverdueOrTakesTooMuchWork) {
   const std::uint64_t work_count = search({}).work_count;
   EXPECT_FALSE(search({.max_work_count = work_count - 1}).insecure_cases);
   EXPECT_TRUE(search({.thread_count = 3, .max_work_count = work_count}).insecure_cases);
+}
+
+TEST_P(TripleSearchTest, BlockScreenAgreesWithAWholePowerFlow) {
+  const BlockNorms norms(draft);
+  BlockScreen screen(draft, norms);
+  CaseEntry entry = draft.make_case_entry();
+  std::array<std::size_t, 2> counts{};
+  for (const auto& [triple, loading] : compute_loadings()) {
+    const Outage outage(outages, triple, false);
+    if (!outage.splits_grid() && std::abs(loading - 1) > 1e-4) {
+      draft.compute_members(triple, entry);
+      ASSERT_EQ(screen.is_secure(outage, triple, entry.shed.members), loading < 1)
+          << testing::PrintToString(Contingencies(triple.begin(), triple.end())) << loading;
+      ++counts.at(loading < 1 ? 1 : 0);
+    }
+  }
+  EXPECT_THAT(counts, testing::Each(testing::Gt(10)));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TripleSearchTest, testing::Range(1U, 9U));

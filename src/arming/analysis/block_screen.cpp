@@ -112,7 +112,8 @@ void BlockScreen::add_outage_operands(const Outage& outage, const ContingencySet
       return effect;
     }
   };
-  const Eigen::Vector3f transfers_mw = outage.compute_transfers(ShedEffect{operands_}).cast<float>();
+  const Eigen::Vector3f transfers_mw =
+      outage.compute_transfers(ShedEffect{operands_}).cast<float>();
   const Outage::MarginWeights weights = outage.compute_margin_weights();
   for (Eigen::Index member = 0; member < std::ssize(contingencies); ++member) {
     operands_.push_back({norms_.get_outage_column(contingencies[member]), transfers_mw[member],

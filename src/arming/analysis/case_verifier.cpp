@@ -166,7 +166,8 @@ bool CaseVerifier::complete_balance(const Outage& outage, const ContingencySet& 
   std::vector<std::pair<Outage::Sensitivity, double>> blocking_branches;
   const auto try_add_feeders = [&](std::span<const Rank> ranks) {
     Shed shed = entry_.shed;
-    shed.add_feeders(table_.get_outages(), order, ranks);
+    table_.get_outages().get_sensitivities().add_recurring_effect(shed.add_members(order, ranks),
+                                                                  shed.effect);
     if (const std::optional<Loading> overload = search_.find_overload(outage, shed)) {
       const MonitoredBranch& monitored = table_.get_outages().get_monitored(*overload);
       if (ranks.size() == 1) {

@@ -25,7 +25,8 @@ constexpr std::size_t excess_pairs_per_task = 64;
 /// One pass over all sets.
 class ExcessSearch {
  public:
-  ExcessSearch(const DraftTable& table, const ShedLimits& limits, std::size_t thread_count, const ReduceEntry& reduce_entry)
+  ExcessSearch(const DraftTable& table, const ShedLimits& limits, std::size_t thread_count,
+               const ReduceEntry& reduce_entry)
       : table_(table),
         limits_(limits),
         thread_count_(thread_count),
@@ -110,14 +111,16 @@ class ExcessSearch {
     for (std::size_t size = 1; size <= ContingencySet::max_size; ++size) {
       extend_set({}, size, 0, slack_mw);
     }
-    std::vector<std::vector<ContingencySet>> excessive(amended_pairs_.size() / excess_pairs_per_task + 1);
-    run_parallel_chunks(amended_pairs_.size(), excess_pairs_per_task, thread_count_,
-                        [&, entry = entry_](std::size_t begin, std::size_t size) mutable {
-                          for (const ContingencySet& pair : std::span(amended_pairs_).subspan(begin, size)) {
-                            list_excessive_supersets(pair, slack_mw - shares_mw[pair[0]] - shares_mw[pair[1]],
-                                                     entry, excessive[begin / excess_pairs_per_task]);
-                          }
-                        });
+    std::vector<std::vector<ContingencySet>> excessive(
+        amended_pairs_.size() / excess_pairs_per_task + 1);
+    run_parallel_chunks(
+        amended_pairs_.size(), excess_pairs_per_task, thread_count_,
+        [&, entry = entry_](std::size_t begin, std::size_t size) mutable {
+          for (const ContingencySet& pair : std::span(amended_pairs_).subspan(begin, size)) {
+            list_excessive_supersets(pair, slack_mw - shares_mw[pair[0]] - shares_mw[pair[1]],
+                                     entry, excessive[begin / excess_pairs_per_task]);
+          }
+        });
     for (const ContingencySet& set : excessive | std::views::join) {
       if (remaining_[set.size()].size() < max_remaining_count) {
         check_set(set);
@@ -135,8 +138,8 @@ class ExcessSearch {
     }
     if (members_[pair[0]].depth_mw == 0 && members_[pair[1]].depth_mw == 0) {
       // Both shares count the feeders that the two entries have in common.
-      slack_mw += table_.get_order().compute_shared_load_mw(table_.get_singles()[pair[0]].shed.members,
-                                                            table_.get_singles()[pair[1]].shed.members);
+      slack_mw += table_.get_order().compute_shared_load_mw(
+          table_.get_singles()[pair[0]].shed.members, table_.get_singles()[pair[1]].shed.members);
     }
     for (const auto& [share_mw, id] : shares_) {
       if (share_mw + 3 * charge_mw <= slack_mw) {
@@ -148,20 +151,29 @@ class ExcessSearch {
       if (std::max(first_mw, second_mw) <= charge_mw &&
           share_mw + charge_mw + first_mw + second_mw > slack_mw &&
           (!is_repeat || members_[id].can_repeat)) {
-        if (const ContingencySet triple = {pair[0], pair[1], id}; compute_excess_mw(triple, entry) > 0) {
+        if (const ContingencySet triple = {pair[0], pair[1], id};
+            compute_excess_mw(triple, entry) > 0) {
           sets.push_back(triple);
         }
       }
     }
   }
 
-  /// The shares do not have the import of a cut, so each of its supersets is checked.
+  /// The shares do not have the import of a cut, so its supersets have a smaller slack. shares_
+  /// must be those for the surplus.
   void search_cuts() {
+    std::vector<double> shares_mw(members_.size());
+    for (const auto& [share_mw, id] : shares_) {
+      shares_mw[id] = share_mw;
+    }
+    const double max_charge_mw = amended_pairs_.empty() ? 0 : pair_charges_mw_.maxCoeff();
+    const double slack_mw = (1 - ShedLimits::max_cut_share) * limits_.surplus_mw -
+                            table_.get_order().max_overshoot_mw - 3 * max_charge_mw;
     for (const std::vector<LoadCut>& cuts : limits_.cuts) {
       for (const LoadCut& cut : cuts) {
         check_set(cut.lines);
         if (cut.lines.size() < ContingencySet::max_size) {
-          extend_set(cut.lines, 1, 0, std::numeric_limits<double>::lowest());
+          extend_set(cut.lines, 1, 0, slack_mw - shares_mw[cut.lines[0]] - shares_mw[cut.lines[1]]);
         }
       }
     }
@@ -285,8 +297,10 @@ std::vector<ContingencySet> reduce_excessive_entries(const DraftTable& table,
   }
 }
 
-std::vector<ContingencySet> reduce_excessive_terms(const DraftTable& table, const ShedLimits& limits,
-                            std::size_t thread_count, const ReduceEntry& reduce_entry) {
+std::vector<ContingencySet> reduce_excessive_terms(const DraftTable& table,
+                                                   const ShedLimits& limits,
+                                                   std::size_t thread_count,
+                                                   const ReduceEntry& reduce_entry) {
   ExcessSearch search(table, limits, thread_count, reduce_entry);
   search.run();
   return search.list_remaining_sets();

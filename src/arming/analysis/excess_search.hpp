@@ -19,7 +19,9 @@ std::vector<ContingencySet> reduce_excessive_entries(const DraftTable& table,
                                                      const ReduceEntry& reduce_entry);
 
 /// The same if reduce_entry only removes terms of pairs, which raises no other entry.
-std::vector<ContingencySet> reduce_excessive_terms(const DraftTable& table, const ShedLimits& limits,
-                            std::size_t thread_count, const ReduceEntry& reduce_entry);
+std::vector<ContingencySet> reduce_excessive_terms(const DraftTable& table,
+                                                   const ShedLimits& limits,
+                                                   std::size_t thread_count,
+                                                   const ReduceEntry& reduce_entry);
 
 }  // namespace ras

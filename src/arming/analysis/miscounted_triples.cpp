@@ -24,7 +24,8 @@ class MiscountSearch {
     }
     std::ranges::copy_if(participants, std::back_inserter(thirds_),
                          [&](ContingencyId id) { return losses_[id] > 0; });
-    std::ranges::stable_sort(thirds_, std::greater{}, [&](ContingencyId id) { return losses_[id]; });
+    std::ranges::stable_sort(thirds_, std::greater{},
+                             [&](ContingencyId id) { return losses_[id]; });
   }
 
   void search_pair(const ContingencySet& pair, std::vector<ContingencySet>& triples) {

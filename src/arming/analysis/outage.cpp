@@ -115,7 +115,8 @@ void Outage::compute_max_excesses(const FlowVector& flows, const FlowVector& thr
   // With no deficit, the slopes have a factor of 0, and may not exist.
   const FlowVector& slopes =
       deficit_mw_ > 0 ? model_->capacity_effect_.get_slope_magnitudes() : max_margins;
-  run_vectorized([=, drifts_mw = weights.drifts_mw, deficit_mw = weights.deficit_mw, excess = excesses.data(), flow = flows.data(), threshold = thresholds.data(),
+  run_vectorized([=, drifts_mw = weights.drifts_mw, deficit_mw = weights.deficit_mw,
+                  excess = excesses.data(), flow = flows.data(), threshold = thresholds.data(),
                   margin = max_margins.data(), slope = slopes.data(),
                   min_margin = model_->min_margin_, first = get_column(0), second = get_column(1),
                   third = get_column(2)] {

@@ -120,8 +120,8 @@ std::vector<BusInjection> list_transfer_injections(const GridModel& model,
 OutageModel::OutageModel(const GridModel& model, const PowerFlow& power_flow,
                          const OperatingPoint& point, const FlowSolution& solution,
                          const Settings& settings, const OutageOptions& options)
-    : monitored_(
-          list_monitored_branches(model, power_flow.get_topology(), solution, options.branch_limits_mw)),
+    : monitored_(list_monitored_branches(model, power_flow.get_topology(), solution,
+                                         options.branch_limits_mw)),
       sensitivities_(make_sensitivities(model, power_flow, monitored_)),
       exposure_(model, sensitivities_, point,
                 list_zone_drifts(model, settings, options.measured_drifts), options.thread_count),

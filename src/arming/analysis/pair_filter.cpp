@@ -1,13 +1,14 @@
 #include "arming/analysis/pair_filter.hpp"
 
 #include "arming/parallel_for.hpp"
-#include "scheme/table/entry.hpp"
 
 namespace ras {
 namespace {
 
 /// A pair with a larger bound on its interaction gets a full power flow. As a fraction of a limit.
 constexpr float max_independent_interaction = 0.01F;
+/// Of the singles. A pair of one that lacks a common feeder is dependent.
+constexpr double min_common_share = 0.8;
 
 }  // namespace
 
@@ -28,10 +29,17 @@ PairFilter::PairFilter(const DraftTable& table, const std::vector<ContingencyId>
 
 void PairFilter::find_common_shed(const std::vector<ContingencyId>& participants) {
   const OutageModel& outages = table_.get_outages();
-  std::vector<Rank> ranks = table_.get_singles()[participants.front()].shed.members.list_ranks();
+  std::vector<std::size_t> counts(table_.get_order().feeders.size());
   for (const ContingencyId id : participants) {
-    std::erase_if(ranks,
-                  [&](Rank rank) { return !table_.get_singles()[id].shed.members.contains(rank); });
+    for (const Rank rank : table_.get_singles()[id].shed.members.list_ranks()) {
+      ++counts[rank];
+    }
+  }
+  std::vector<Rank> ranks;
+  for (Rank rank = 0; rank < counts.size(); ++rank) {
+    if (double(counts[rank]) >= min_common_share * double(participants.size())) {
+      ranks.push_back(rank);
+    }
   }
   common_shed_.add_feeders(outages, table_.get_order(), ranks);
   Outage(outages, {}).compute_flows(common_shed_.effect, base_flows_);
@@ -45,6 +53,9 @@ PairFilter::Single PairFilter::describe_single(ContingencyId contingency,
   const OutageModel& outages = table_.get_outages();
   const FlowVector& effect = table_.get_singles()[contingency].shed.effect;
   const Outage outage(outages, {contingency}, applies_gains);
+  if (!outage.get_units().empty()) {
+    return {};
+  }
   Single single{.max_effect = outages.compute_max_effect(contingency)};
   outage.compute_flows(effect, single.flows);
   single.transfer_mw = outage.compute_transfers(effect)[0];
@@ -52,6 +63,8 @@ PairFilter::Single PairFilter::describe_single(ContingencyId contingency,
   std::vector<ShedLoad> own_loads;
   single.own_members = table_.get_singles()[contingency].shed.members;
   table_.get_order().list_shed_loads(single.own_members, loads);
+  single.can_superpose = common_shed_.members.count_shared(single.own_members) ==
+                         common_shed_.members.count_shared(common_shed_.members);
   single.own_members.erase_all(common_shed_.members);
   table_.get_order().list_shed_loads(single.own_members, own_loads);
   const DriftExposure& exposure = outages.get_exposure();
@@ -76,9 +89,9 @@ PairFilter::Single PairFilter::describe_single(ContingencyId contingency,
 
 bool PairFilter::has_disjoint_union_entry(const ContingencySet& pair) const {
   const auto& singles = views_.front().singles;
-  return table_.get_outages().list_tripped_units(pair).empty() &&
+  return singles[pair[0]].can_superpose && singles[pair[1]].can_superpose &&
          !singles[pair[0]].own_members.intersects(singles[pair[1]].own_members) &&
-         compute_balance_level(table_.get_common(), {pair.begin(), pair.end()}) == 0;
+         table_.compute_balance_depth(pair) == 0;
 }
 
 double PairFilter::compute_max_interaction(const View& view, const Outage& outage,

@@ -8,7 +8,7 @@
 // When the last part is provably small, a branch can be overloaded only if one of the singles takes
 // about half of its headroom, and there are few such branches to check. The same holds at each
 // state of the drift, so the pair's margin is at most that of one single plus what the other can
-// add. The feeders that are in every single entry count as part of the base.
+// add. The feeders that are in nearly every single entry count as part of the base.
 
 #include "arming/optimization/draft_table.hpp"
 
@@ -31,6 +31,8 @@ class PairFilter {
 
   /// One single, with or without its gain.
   struct Single {
+    /// False if it trips a unit, or lacks a feeder of common_shed_.
+    bool can_superpose = false;
     FlowVector flows;
     /// Those of its entry that are not in common_shed_.
     RankSet own_members;

@@ -30,7 +30,7 @@ namespace {
 // charge is its weight times the largest ratio of load to level, from its own level up. That load
 // leaves out the single entries of its members, which are shed whenever the term is active.
 std::vector<double> compute_constraint_charges_mw(const DraftTable& table,
-                                            const DraftConstraint& constraint) {
+                                                  const DraftConstraint& constraint) {
   const std::size_t max_depth = constraint.compute_max_depth();
   std::vector<double> charges_mw;
   charges_mw.reserve(constraint.terms.size());

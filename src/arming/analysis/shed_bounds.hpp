@@ -20,8 +20,9 @@ struct SingleBound {
 /// members is the entry, or a part of it.
 SingleBound bound_single(const ShedOrder& order, const RankSet& members, std::uint32_t loss);
 
-/// By constraint and term. The load that a constraint adds to the single entries is at most the sum over its
-/// active terms.
-std::vector<std::vector<double>> compute_term_charges_mw(const DraftTable& table, std::size_t thread_count);
+/// By constraint and term. The load that a constraint adds to the single entries is at most the sum
+/// over its active terms.
+std::vector<std::vector<double>> compute_term_charges_mw(const DraftTable& table,
+                                                         std::size_t thread_count);
 
 }  // namespace ras

@@ -115,8 +115,7 @@ void ShedEnvelope::mark_reserves(const DraftTable& table, std::vector<Contingenc
   });
   std::ranges::stable_sort(participants, std::greater{}, get_reserve);
   for (auto first = losses.begin(); first != losses.end(); ++first) {
-    const std::int64_t deficit =
-        std::int64_t(table.get_max_loss(*first)) - common.balance_headroom;
+    const std::int64_t deficit = std::int64_t(table.get_max_loss(*first)) - common.balance_headroom;
     const std::int64_t third_loss =
         first + 1 == losses.end() ? 0 : std::int64_t(table.get_max_loss(first[1]));
     if (deficit + third_loss <= 0) {

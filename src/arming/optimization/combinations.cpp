@@ -152,7 +152,11 @@ class CombinationSearch {
   /// Returns false, and leaves the table as it is, if the search takes too much work or time.
   bool search_triples(const std::vector<ContingencySet>& pairs) {
     const TriplePlan* const kept = options_.kept_triples;
-    if (kept != nullptr && kept->work_count > options_.max_triple_work_count) {
+    // Hysteresis, so that a grid near the bound does not start a search in vain in every other
+    // table.
+    const bool has_deferred = options_.kept_plan != nullptr && options_.kept_plan->defers_triples;
+    if (kept != nullptr &&
+        kept->work_count > options_.max_triple_work_count / 3 * (has_deferred ? 2 : 3)) {
       return false;
     }
     auto plan = std::make_shared<TriplePlan>();
@@ -289,7 +293,8 @@ class CombinationSearch {
   }
 
   std::vector<ContingencySet> find_miscounted_triples(std::span<const ContingencySet> pairs) const {
-    return list_miscounted_triples(table_, participants_, pairs, limits_.max_miscounted_mw, thread_count_);
+    return list_miscounted_triples(table_, participants_, pairs, limits_.max_miscounted_mw,
+                                   thread_count_);
   }
 
   std::optional<std::vector<ContingencySet>> find_triples(bool applies_gains,
@@ -329,8 +334,8 @@ class CombinationSearch {
           .relief_bound = limits_.relief_bound};
       std::vector<VerificationResults> tasks((batch.size() + cases_per_task - 1) / cases_per_task);
       run_parallel_chunks(batch.size(), cases_per_task, thread_count_,
-                          [&, verifier = CaseVerifier(table_, remedies, &norms_)](std::size_t begin,
-                                                                         std::size_t size) mutable {
+                          [&, verifier = CaseVerifier(table_, remedies, &norms_)](
+                              std::size_t begin, std::size_t size) mutable {
                             for (const ContingencySet& contingencies : batch.subspan(begin, size)) {
                               process_case(verifier, contingencies, tasks[begin / cases_per_task]);
                             }

@@ -19,7 +19,8 @@ void insert_list_members(const DraftConstraint& list, std::uint64_t lower_level,
 }
 
 std::uint64_t compute_max_loss(const CommonSection& common, const ContingencyRule& rule) {
-  return rule.units.empty() ? rule.loss : std::max(sum_unit_losses(common, rule), sum_reserves(rule));
+  return rule.units.empty() ? rule.loss
+                            : std::max(sum_unit_losses(common, rule), sum_reserves(rule));
 }
 
 }  // namespace
@@ -32,8 +33,9 @@ DraftTable::DraftTable(const OutageModel& outages, const ShedOrder& order, Commo
       max_losses_(singles_.size()),
       relief_lists_(outages, order, singles_),
       pair_weights_(singles_.size()) {
-  std::ranges::transform(common_.contingencies, max_losses_.begin(),
-                         [&](const ContingencyRule& rule) { return compute_max_loss(common_, rule); });
+  std::ranges::transform(
+      common_.contingencies, max_losses_.begin(),
+      [&](const ContingencyRule& rule) { return compute_max_loss(common_, rule); });
 }
 
 std::uint64_t DraftTable::get_level(const DraftConstraint& list, const CaseEntry& entry) const {
@@ -81,7 +83,8 @@ bool DraftTable::remove_amendment(const ContingencySet& pair) {
                   [&](const DraftTerm& draft) { return draft.term.contingencies == pair; });
   }
   weights.erase(own.begin(), own.end());
-  return get_amended_load_mw(pair) > 0 && std::exchange(amended_pair_loads_mw_(pair[1], pair[0]), 0) > 0;
+  return get_amended_load_mw(pair) > 0 &&
+         std::exchange(amended_pair_loads_mw_(pair[1], pair[0]), 0) > 0;
 }
 
 void DraftTable::add_amendment(const Amendment& amendment) {
@@ -89,7 +92,8 @@ void DraftTable::add_amendment(const Amendment& amendment) {
     if (amended_pair_loads_mw_.size() == 0) {
       amended_pair_loads_mw_.setZero(std::ssize(singles_), std::ssize(singles_));
     }
-    amended_pair_loads_mw_(amendment.contingencies[1], amendment.contingencies[0]) = amendment.load_mw;
+    amended_pair_loads_mw_(amendment.contingencies[1], amendment.contingencies[0]) =
+        amendment.load_mw;
   } else {
     amended_triples_.emplace_back(amendment.contingencies, amendment.load_mw);
   }

@@ -5,10 +5,6 @@
 namespace ras {
 namespace {
 
-/// Cuts count for at most this share of the safe surplus. A larger area would leave no room for any
-/// relief, although its loss raises the frequency whatever the table does.
-constexpr double max_cut_share = 0.5;
-
 ContingencySet remove_member(const ContingencySet& contingencies, ContingencyId removed) {
   ContingencySet rest;
   for (const ContingencyId id : contingencies) {
@@ -44,7 +40,8 @@ double compute_uncapped_shed_mw(const ShedLimits& limits, const ContingencySet& 
   if (const UnitTrips* const trips = limits.unit_trips) {
     loss_mw += std::max(0.0, trips->sum_output_mw(trips->list_added(contingencies)) - reserved_mw);
   }
-  return std::max(loss_mw, allowed_mw - std::min(import_mw, max_cut_share * limits.surplus_mw));
+  return std::max(loss_mw,
+                  allowed_mw - std::min(import_mw, ShedLimits::max_cut_share * limits.surplus_mw));
 }
 
 /// An unmeasured unit's loss_mw is a high estimate, which would hide a surplus.

@@ -9,6 +9,10 @@ namespace ras {
 
 /// The most load that the entry of a set may shed. The vectors are by contingency.
 struct ShedLimits {
+  /// Cuts count for at most this share of the safe surplus. A larger area would leave no room for
+  /// any relief, although its loss raises the frequency whatever the table does.
+  static constexpr double max_cut_share = 0.5;
+
   /// The surplus that takes the frequency to its upper limit, with every unit in service.
   double surplus_mw = 0;
   /// The supply that is lost, with no gain.

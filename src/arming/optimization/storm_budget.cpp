@@ -27,9 +27,10 @@ std::uint32_t get_rounding_step(std::uint32_t weight) {
 }
 
 /// The largest size up to which no set exceeds the limits.
-std::uint32_t count_assured_events(const DraftTable& table, const ShedLimits& limits, std::size_t thread_count) {
-  const std::vector<ContingencySet> excessive =
-      reduce_excessive_terms(table, limits, thread_count, [](const ContingencySet&, double) { return false; });
+std::uint32_t count_assured_events(const DraftTable& table, const ShedLimits& limits,
+                                   std::size_t thread_count) {
+  const std::vector<ContingencySet> excessive = reduce_excessive_terms(
+      table, limits, thread_count, [](const ContingencySet&, double) { return false; });
   if (!excessive.empty()) {
     return excessive.front().size() - 1;
   }
@@ -143,8 +144,8 @@ std::vector<Term> list_overlaps(const ShedOrder& order,
 
 }  // namespace
 
-void add_storm_budget(const DraftTable& table, ShedLimits limits, double safe_surplus_mw, std::size_t thread_count,
-                      CommonSection& common) {
+void add_storm_budget(const DraftTable& table, ShedLimits limits, double safe_surplus_mw,
+                      std::size_t thread_count, CommonSection& common) {
   const ShedOrder& order = table.get_order();
   const RankSet shared = find_shared_feeders(table);
   std::vector<std::vector<Rank>> relief_ranks;

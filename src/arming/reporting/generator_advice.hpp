@@ -33,6 +33,7 @@ std::string describe_advice(const GridModel& model, std::span<const BranchOverlo
 /// Raises base_overload and shortfall from the finished details. A table with combinations also
 /// gets the generator changes for them, except for advised_singles, which are in ascending order.
 void report_shortfalls(const GridModel& model, const ComputeOptions& options,
-                       ComputedTable& computed, std::span<const ContingencyId> advised_singles = {});
+                       ComputedTable& computed,
+                       std::span<const ContingencyId> advised_singles = {});
 
 }  // namespace ras

@@ -45,6 +45,10 @@ class ActiveSet {
   std::uint64_t compute_level(std::span<const Term> terms) const {
     std::uint64_t level = 0;
     for (const Term& term : terms) {
+      // The terms are in ascending order of size, and nearly all are for pairs and triples.
+      if (term.contingencies.size() > relieved_.size()) {
+        break;
+      }
       if (std::ranges::all_of(term.contingencies, [&](auto id) { return is_member(id); })) {
         level += term.weight;
       }

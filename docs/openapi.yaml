@@ -1623,6 +1623,8 @@ components:
         carried_mw: {type: number, description: "The part of entry_mw that earlier episodes have opened."}
         tripped_feeders: *ids
         tripped_mw: {type: number}
+        mixed_feeders: {<<: *ids, description: Those whose trip from a table has another version than its event.}
+        mixed_units: {<<: *ids, description: The same for units.}
         excluded_feeders: {<<: *ids, description: Targets shown not to have opened.}
         makeup_feeders: {type: array, items: {type: integer}, description: Of the replacements for this episode. tripped_feeders and tripped_mw include those that opened.}
         entry_units: {<<: *ids, description: "Without those of the carried events."}

@@ -1,6 +1,7 @@
 #include "base/errors.hpp"
 #include "base/time_units.hpp"
 #include "grid/trippable_units.hpp"
+#include "sim/audit/early_commands.hpp"
 #include "sim/audit/loss_index.hpp"
 #include "sim/audit/unloaded_losses.hpp"
 
@@ -41,6 +42,7 @@ class RecordReader {
     read_tables(source, run_);
     read_kind("episodes", &RecordReader::add_history_episode);
     index_.assign_history(run_.history, run_.tables);
+    assign_winning_versions(run_);
     read_kind("reports", &RecordReader::add_report);
     read_kind("acknowledgements", &RecordReader::add_acknowledgement);
     read_kind("physics", &RecordReader::add_outcome);
@@ -301,6 +303,10 @@ class RecordReader {
         .tripped_feeders = read_feeders(record.at("tripped_feeders"))};
     for (const json& unit : record.value("tripped_units", json::array())) {
       episode.tripped_units.insert(read_unit(unit));
+    }
+    if (record.contains("mixed_feeders")) {
+      episode.mixed_feeders = read_feeders(record.at("mixed_feeders"));
+      episode.mixed_units = record.at("mixed_units").get<std::set<std::uint32_t>>();
     }
     const std::size_t event_count = episode.event_ids.size();
     episode.prefix_versions = record.value(

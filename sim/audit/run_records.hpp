@@ -45,6 +45,9 @@ struct HistoryEpisode {
   std::vector<StepDetails> steps;
   std::vector<FeederSet> prefix_feeders;
   FeederSet tripped_feeders;
+  /// Those whose trips it has with another version than their events'. Absent before release 0.3.
+  std::optional<FeederSet> mixed_feeders;
+  std::set<std::uint32_t> mixed_units;
   std::set<UnitId> tripped_units;
 
   bool has_tripped(ActuatorId actuator) const {

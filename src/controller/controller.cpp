@@ -261,17 +261,18 @@ void Controller::run_slow_tick(Duration monotonic, ControllerOutput& output) {
   if (auto request = upgrade_.advance(monotonic)) {
     submit_request(std::move(*request), monotonic);
   }
+  const bool has_deviation_changed = consensus_.is_caught_up && table_monitor_.advance(now);
   scheduler_.advance(coverage_.is_sufficient() && clock_.is_confirmed() &&
                          !model_recovery_.is_commit_pending(now) &&
                          !exemption_recovery_.is_commit_pending(now) &&
                          !upgrade_.is_first_level_pending(),
                      now);
   field_monitor_.advance(now);
+  leases_.advance(scheduler_.needs_early_activation(), now);
   scheduler_.set_unheard_detectors(field_monitor_.list_unheard_detectors());
   makeup_planner_.advance(now);
   command_tracker_.advance(makeup_planner_.has_pending_order(now), now);
   reconciler_.advance(now);
-  const bool has_deviation_changed = consensus_.is_caught_up && table_monitor_.advance(now);
   if (alarm_updates_.try_acquire(now) || has_deviation_changed) {
     update_alarms(monotonic);
   }

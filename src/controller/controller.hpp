@@ -220,8 +220,10 @@ class Controller {
   Endorser endorser_;
   OrderDispatcher dispatcher_{context_, registry_, restorations_, details_cache_, endorser_, raft_};
   TelemetryCoverage coverage_{context_};
-  TableScheduler scheduler_{context_, registry_, restorations_, details_cache_};
+  LeaseIssuer leases_{context_, field_monitor_, raft_};
   TableMonitor table_monitor_{context_, registry_, details_cache_};
+  TableScheduler scheduler_{context_,       registry_,      restorations_,
+                            details_cache_, table_monitor_, leases_};
   TableDistributor distributor_;
   CommandTracker command_tracker_{context_, registry_, field_monitor_, restorations_,
                                   details_cache_};

@@ -69,6 +69,7 @@ void Controller::exchange_with_consensus(Duration monotonic, ControllerOutput& o
       monotonic >= started_at_ + EstimatorParameters::heartbeat_timeout &&
       are_most_detectors_silent(field_monitor_.get_health())) {
     resumed_at_ = monotonic;
+    view_.status.is_starting = true;
     alarm_updates_.reset();
   }
   if (!unapplied_entries_.empty() || uninstalled_snapshot_) {

@@ -30,6 +30,11 @@ class TableReceiver {
   void observe_controller(std::uint32_t index);
   /// Fetches the table at once and without backoff, unless it is held or too old.
   void request_table(const TableId& table, TimePoint now);
+  /// Whether a fragment has proved that a majority holds the table, which is not complete yet.
+  bool is_certified(const TableId& table) const {
+    const auto assembly = assemblies_.find(table);
+    return assembly != assemblies_.end() && assembly->second.certified_manifest;
+  }
   /// Asks a source for newer tables at once.
   void start_discovery(TimePoint now) { discover_at_ = now; }
   /// The local default that the node holds.

@@ -195,7 +195,8 @@ TEST_F(Makeup, TargetsThatWereOpenAlreadyAreReplacedAndNeverRestored) {
   for (const FeederId feeder : opened_by_hand) {
     grid.set_feeder_closed(feeder, false);
   }
-  run_for(1s);
+  // The urgent table that omits them is not active yet.
+  run_for(500ms);
   shed_for(largest);
   ASSERT_LT(shed_mw, 0.93 * entry_mw);
   execute_orders_for(3s);

@@ -65,10 +65,13 @@ TEST_F(ModelChange, CostsNoTableSlotAtAnyPhase) {
   }
   EXPECT_EQ(wait_for_table().table.zones.size(), model.zones.size() + 10);
   const History& history = get_history();
-  const TableImage& newest = history.find_newest_table()->image;
-  EXPECT_EQ(
-      newest.header.activation_time - history.find_version(first)->image.header.activation_time,
-      static_cast<int>(newest.id.version - first) * timing::table_period);
+  ASSERT_GE(history.get_newest_version(), first + 3);
+  // Each change also causes an urgent table, so no table in use gets older than on the schedule.
+  for (Version version = first; version < history.get_newest_version(); ++version) {
+    EXPECT_LE(history.find_version(version + 1)->image.header.activation_time,
+              history.find_version(version)->image.id.snapshot_time + timing::snapshot_lead +
+                  timing::table_period);
+  }
   EXPECT_EQ(history.default_table->image.header.event_sources.value().contingency_sites.size(),
             model.contingencies.size() + 10);
 }

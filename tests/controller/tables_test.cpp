@@ -1,4 +1,5 @@
 #include "base/time_units.hpp"
+#include "scheme/protocol/lease.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "tests/controller/controller_cluster.hpp"
 #include "tests/support/known_bugs.hpp"
@@ -142,7 +143,8 @@ TEST_F(Tables, NewLeaderTakesASlotThatIsAboutToActivate) {
   nodes[get_leader()].controller.reset();
   run_for(activation_time - get_now());
   const TablePointer table = get_history().find_newest_table();
-  EXPECT_EQ(table->image.header.activation_time, activation_time);
+  EXPECT_EQ(table->image.header.activation_time,
+            table->image.id.snapshot_time + timing::trip_deadline + get_activation_lead());
   EXPECT_GT(table->image.id.snapshot_time, activation_time - 600ms);
 }
 
@@ -287,19 +289,20 @@ TEST_F(Tables, SettlementWaitsForEveryDetector) {
   const ControllerRecord& record = nodes[get_leader()].record;
   send_detector_heartbeats(get_newest_id(), 1);
   run_for(200ms);
-  EXPECT_THAT(record.get_messages<Settlement>(), IsEmpty());
+  EXPECT_THAT(record.get_messages<Lease>(), Each(Field(&Lease::settled_table, TableId{})));
   const TimePoint received_at = get_now();
   send_to_controllers({Role::detector, 0}, Heartbeat{get_now(), {}, get_newest_id(), received_at});
   run_for(200ms);
-  EXPECT_THAT(record.get_messages<Settlement>(),
-              AllOf(SizeIs(3), Each(Field(&Settlement::settled_at, received_at))));
+  EXPECT_THAT(
+      record.get_messages<Lease>().back(),
+      AllOf(Field(&Lease::settled_table, get_newest_id()), Field(&Lease::settled_at, received_at)));
 }
 
 TEST_F(Tables, SilentDetectorStopsBlockingSettlementOnceItsTablesHaveExpired) {
   run_for(timing::table_life + 1s);
   send_detector_heartbeats(get_newest_id(), 1);
   run_for(600ms);
-  EXPECT_THAT(nodes[get_leader()].record.get_messages<Settlement>(), Not(IsEmpty()));
+  EXPECT_NE(nodes[get_leader()].record.get_messages<Lease>().back().settled_table, TableId{});
   EXPECT_TRUE(has_alarm(0, alarm_names::detector_side_lost));
   EXPECT_FALSE(has_alarm(0, alarm_names::detector_site_lost));
 }
@@ -334,7 +337,7 @@ TEST_F(Tables, SilentSiteBlocksSettlement) {
   run_for(timing::table_life + 1s);
   send_detector_heartbeats(get_newest_id(), 2);
   run_for(600ms);
-  EXPECT_THAT(nodes[get_leader()].record.get_messages<Settlement>(), IsEmpty());
+  EXPECT_EQ(nodes[get_leader()].record.get_messages<Lease>().back().settled_table, TableId{});
 }
 
 TEST_F(Tables, ControllerWithAWrongClockAdoptsThePeersTime) {

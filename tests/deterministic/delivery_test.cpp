@@ -68,7 +68,7 @@ TEST(KnownBug, CombinedEntryOpensOnTimeWithoutTheTableOnTheLongestPaths) {
 TEST(Delivery, UnheardDetectorWhosePartnerDiesCausesNoMixOfVersions) {
   for (const auto& [unheard_s, isolated_s] : {std::pair(1.0, 14.5), {5.2, 8.5}}) {
     for (int seed = 1; seed <= 6; ++seed) {
-      const TableTrips trips = simulate_trips(fmt::format(R"(
+      SimulatedRun run = simulate_small_scenario(fmt::format(R"(
 duration_s = 20
 seed = {}
 step = [
@@ -77,9 +77,13 @@ step = [
   {{at_s = 16.2, action = "kill", nodes = "detector:3"}},
   {{at_s = 16.5, action = "trip", contingencies = [2, 0], offsets_ms = [0, 3]}},
 ])",
-                                                          seed, unheard_s, isolated_s));
-      EXPECT_THAT(trips.versions, SizeIs(1)) << unheard_s << " s, seed " << seed;
-      EXPECT_LE(trips.max_latency, 100ms);
+                                                             seed, unheard_s, isolated_s));
+      // A command that is sent during the hold can name another candidate than the final version.
+      const audit::RuleCounts& mixes = run.findings.rules["P1 one version"];
+      EXPECT_GT(mixes.checked, 0);
+      EXPECT_EQ(mixes.violated + mixes.excused.size(), 0) << unheard_s << " s, seed " << seed;
+      EXPECT_FALSE(has_raised_alarm(run, "mixed_versions"));
+      EXPECT_LE(summarize_trips(run).max_latency, 100ms);
     }
   }
 }
@@ -96,7 +100,7 @@ step = [
 }
 
 // A site that no controller hears may name an older table, so substations wait 85 ms for it.
-TEST(KnownBug, HeldEventIsOnTimeDespiteAStallOf25Ms) {
+TEST(Delivery, HeldEventIsOnTimeDespiteAStallOf25Ms) {
   const auto simulate_stall = [](std::string_view first_step) {
     return simulate_trips(fmt::format(R"(
 duration_s = 10
@@ -110,9 +114,8 @@ step = [{}
         .max_latency;
   };
   EXPECT_LE(simulate_stall(""), 100ms);
-  const Duration latency =
-      simulate_stall(R"({at_s = 1, action = "kill", nodes = ["detector:4", "detector:5"]},)");
-  EXPECT_KNOWN_BUG(latency <= 100ms);
+  EXPECT_LE(simulate_stall(R"({at_s = 1, action = "kill", nodes = ["detector:4", "detector:5"]},)"),
+            100ms);
 }
 
 TEST(KnownBug, TargetsAreOnTimeInLongBurstsOfLoss) {

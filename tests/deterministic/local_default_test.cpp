@@ -170,7 +170,10 @@ grid = {substations = 20, zones = 2, feeders = 100, contingencies = 10}
 system = {controllers = 3, telemetry_per_s = 1000}
 step = [
   {at_s = 1, action = "kill", nodes = "controllers"},
-  {at_s = 1, action = "jam_breakers", percent = 60},
+  {at_s = 1, action = "jam_breakers", feeders = [
+    2, 4, 6, 7, 9, 11, 12, 14, 18, 21, 24, 27, 30, 31, 32, 33, 34, 35, 36, 38, 40, 41, 42, 43, 44,
+    45, 47, 48, 49, 50, 51, 52, 55, 56, 59, 61, 62, 64, 65, 66, 68, 70, 72, 74, 75, 76, 77, 82,
+    83, 86, 88, 89, 90, 91, 92, 94, 95, 96, 97, 99]},
   {at_s = 14, action = "trip", contingencies = [0]},
 ])"));
   const double nadir_hz = result.records["physics"].at(0).at("min_frequency_hz");

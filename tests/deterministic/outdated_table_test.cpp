@@ -12,7 +12,7 @@ duration_s = 10
 seed = 70000092
 step = [
   {at_s = 3, action = "step_load", percent = 5},
-  {at_s = 4.5, action = "trip", contingencies = [9]},
+  {at_s = 3.6, action = "trip", contingencies = [9]},
 ])");
   EXPECT_LE(run.records["physics"].at(0).at("max_loading_percent").get<double>(), 103);
   EXPECT_TRUE(has_raised_alarm(run, "overload_unrelieved"));

@@ -23,7 +23,8 @@ class DetectorTest : public FieldFixture {
   }
 
   void settle_table(Version version) {
-    deliver(controller, Settlement{get_table_id(version), TimePoint(now)});
+    confirm_time();
+    deliver(controller, make_lease(version));
   }
 
   /// Each element has one relay, and carries 300 MW.
@@ -511,8 +512,26 @@ TEST_F(DetectorTest, RestartedDetectorNamesNoOlderTableWhileItsEarlierAcknowledg
   advance_to(now + 250ms);
   const EventRecord event = trip(0);
   EXPECT_EQ(event.table, TableId{});
+  deliver(controller, make_lease(6));
   advance_to(14s);
-  EXPECT_EQ(trip(1).table.version, 5);
+  EXPECT_EQ(trip(1).table, TableId{});
+}
+
+TEST_F(DetectorTest, RestartedDetectorNamesAnOverdueTableOnceALeaseShowsThatItIsTheLatest) {
+  Lease lease = make_lease(5);
+  lease.valid_until = TimePoint(14s);
+  advance_to(12'100ms);
+  start_detector();
+  confirm_time();
+  deliver_image(make_image(5, make_table(5)));
+  deliver(controller, lease);
+  advance_to(now + 250ms);
+  EXPECT_EQ(trip(0).table, TableId{});
+  lease.confirmed_at = TimePoint(now);
+  deliver(controller, lease);
+  const EventRecord event = trip(1);
+  EXPECT_EQ(event.table.version, 5);
+  EXPECT_EQ(event.hold, 0ms);
 }
 
 TEST_F(DetectorTest, RepeatsHaveTheSignedEarlierEventsThatExceedOneDatagram) {

@@ -103,6 +103,17 @@ class FieldFixture : public testing::Test {
     deliver_image(make_image(version, make_table(version), covered));
   }
 
+  /// A lease for which every detector has just acknowledged the version.
+  Lease make_lease(Version version) const {
+    const TimePoint activation_time(2s * version);
+    return {
+        .id = {1, static_cast<std::uint32_t>(version)},
+        .confirmed_at = TimePoint(now + 1us),
+        .valid_until = activation_time + 2s,
+        .versions = {{version - 1, activation_time - 2s, std::max(activation_time, TimePoint(now))},
+                     {version, activation_time, activation_time + 8600ms}}};
+  }
+
   void deliver_sample(const PointSample& sample, Duration age = {}) {
     node->handle_samples({&sample, 1}, age, now);
   }

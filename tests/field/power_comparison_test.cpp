@@ -29,7 +29,7 @@ class PowerComparisonTest : public FieldFixture {
       TableImage image = make_image(4, table);
       image.header.format_level = format_level;
       deliver_image(image);
-      deliver(controller, Settlement{get_table_id(4), TimePoint(now)});
+      deliver(controller, make_lease(4));
     }
     detectors.at(side) = std::move(node);
   }

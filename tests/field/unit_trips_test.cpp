@@ -1,4 +1,5 @@
 #include "field/deferred_notices.hpp"
+#include "scheme/protocol/lease.hpp"
 #include "tests/field/substation_fixture.hpp"
 
 namespace ras {
@@ -56,6 +57,28 @@ TEST_F(UnitTripsTest, LineTripsItsUnitOnceAndConfirmsIt) {
   deliver(detector_b, EventNotice{event});
   advance_to(now + 100ms);
   EXPECT_THAT(take_commands(), IsEmpty());
+}
+
+TEST_F(UnitTripsTest, UnitTripsDuringAHoldOnlyIfEveryCandidateSelectsIt) {
+  deliver_image(make_unit_image(6, 1'000'000));
+  EventRecord event = make_event(0, 7, 10ms, 85ms);
+  event.candidate_mask = get_candidate_bit(7, 7) | get_candidate_bit(7, 6);
+  deliver(detector_a, EventNotice{event});
+  EXPECT_THAT(take_commands(), testing::Contains("unit 3 table 7 0-1"));
+  report_unit(fast_unit, false);
+  EXPECT_THAT(take_trips(20ms), IsEmpty());
+  deliver(detector_b, EventNotice{make_event(0, 6, 31ms)});
+  EXPECT_THAT(take_trips(1ms), ElementsAre(testing::Field(&TripRecord::version, 6)));
+
+  // Version 5 has no units.
+  advance_to(now + 500ms);
+  event = make_event(1, 7, 10ms, 85ms);
+  event.candidate_mask = get_candidate_bit(7, 7) | get_candidate_bit(7, 5);
+  take_commands();
+  deliver(detector_a, EventNotice{event});
+  EXPECT_THAT(take_commands(), testing::Each(testing::Not(testing::StartsWith("unit"))));
+  advance_to(now + 75ms);
+  EXPECT_THAT(take_commands(), testing::Contains(testing::StartsWith("unit")));
 }
 
 TEST_F(UnitTripsTest, SelectionStatesTheUnitWithItsPosition) {

@@ -56,7 +56,7 @@ TEST_F(Certificates, NoKeyOfAControllerAuthenticatesAnotherNode) {
   const std::vector<std::tuple<NodeId, NodeId, Message>> flows = {
       {get_controller(2), get_controller(3), PeerPacket{{1}}},
       {get_controller(2), substation, TimeReply{}},
-      {get_controller(2), detector, Settlement{}},
+      {get_controller(2), detector, Lease{}},
       {substation, get_controller(3), Telemetry{}},
       {detector, substation, PowerReadings{}}};
   for (const auto& [claimed, recipient, message] : flows) {

@@ -170,6 +170,7 @@ TEST(Envelope, LargestMessagesFitOneDatagram) {
   event.default_start = {UINT32_MAX, INT32_MIN, true};
   event.manual_shed_kw = UINT32_MAX;
   event.commanded_by = event.id;
+  event.candidate_mask = UINT16_MAX;
   EventRecord earlier = event;
   earlier.detected_at -= 10s;
   earlier.table = {time - 20s, table.version - 1, 1};
@@ -201,6 +202,15 @@ TEST(Envelope, LargestMessagesFitOneDatagram) {
   const PointSample sample{{PointKind::feeder, UINT32_MAX}, 1.5F, true, true, time};
   Heartbeat heartbeat{time, 1h, table, time, table};
   heartbeat.drop_counts.fill(UINT32_MAX);
+  heartbeat.acknowledged_lease = {UINT64_MAX, UINT32_MAX};
+  const Lease lease{table,
+                    time,
+                    *heartbeat.acknowledged_lease,
+                    time,
+                    time,
+                    {Lease::max_version_count, {table.version, time, time}},
+                    Bytes(Lease::max_detector_count / 8),
+                    true};
   heartbeat.elements.assign(ElementStatus::max_count_per_heartbeat,
                             {UINT32_MAX,
                              3,
@@ -241,7 +251,7 @@ TEST(Envelope, LargestMessagesFitOneDatagram) {
                                    {Selection::max_feeder_count, {UINT32_MAX}},
                                    {Selection::max_unit_count, {UnitId{UINT32_MAX}}}}}},
            Telemetry{{36, sample}}, PeerPacket{Bytes(PeerPacket::max_payload_size)},
-           fragments[1000], heartbeat, substation_heartbeat, exemption_heartbeat,
+           fragments[1000], lease, heartbeat, substation_heartbeat, exemption_heartbeat,
            PowerReadings{
                time, detector_id, {PowerReadings::max_reading_count, {UINT32_MAX, 1.5F, 1.5F}}},
            RosterPoll{time,

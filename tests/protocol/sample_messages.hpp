@@ -60,7 +60,7 @@ inline std::vector<Message> make_previous_release_messages() {
                 .failed_restoration_at = make_time(16),
                 .unclosed_feeders = {15}},
       reply,
-      Settlement{table, make_time(17)},
+      Lease{table, make_time(17)},
       TableFragment{{table, {1, 2}, 3}, 1, {3, 4}, 2, 5, 6, {7, 8}, 9, {{5, 6}}},
       TableRequest{make_time(18), table, {{1, {2, 3}}}, 3s, LossCount{make_time(19), 2}, 4s, range},
       PeerPacket{{1, 2, 3}},

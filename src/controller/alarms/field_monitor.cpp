@@ -8,9 +8,6 @@
 namespace ras {
 namespace {
 
-/// One on each tick. A detector that misses them all only holds its events.
-constexpr std::size_t settlement_copy_count = 3;
-
 TimePoint get_last_heard(const NodeHealth& node) {
   return std::ranges::max(node.heard_at);
 }
@@ -138,23 +135,6 @@ void FieldMonitor::advance(TimePoint now) {
         node.is_silent = is_silent(node, now);
       }
     }
-  }
-  const TablePointer newest = context_.get_history().find_newest_table();
-  if (!context_.consensus.is_ready_leader || !newest) {
-    return;
-  }
-  if (settlement_.table != newest->image.id) {
-    const auto settled_at = find_settlement_time(newest->image.id, now);
-    const TimePoint unlisted_expiry = get_unlisted_expiry(newest->image.id);
-    if (!settled_at || now < unlisted_expiry) {
-      return;
-    }
-    settlement_ = {newest->image.id, std::max(*settled_at, unlisted_expiry)};
-    settlement_send_count_ = 0;
-  }
-  if (settlement_send_count_ < settlement_copy_count) {
-    ++settlement_send_count_;
-    context_.outbox.messages.push_back({Destination::to_detectors(), settlement_});
   }
 }
 

@@ -6,7 +6,7 @@
 namespace ras {
 
 /// Keeps the latest heartbeat of each substation and detector. On the leader it also commits
-/// the failures of breakers, and tells the detectors when a version is settled.
+/// the failures of breakers.
 class FieldMonitor {
  public:
   FieldMonitor(const ControllerContext& context, TimePoint now);
@@ -33,12 +33,12 @@ class FieldMonitor {
   std::optional<TimePoint> find_settlement_time(const TableId& table, TimePoint now) const;
   /// See TableHeader::unheard_detectors.
   std::vector<std::uint32_t> list_unheard_detectors() const;
-
- private:
   /// A silent detector can fetch tables from other detectors, and names the last one until that
   /// expires, unless it lists the detector as unheard. Returns when the last table expires that
   /// does not list a detector which lacks the given table.
   TimePoint get_unlisted_expiry(const TableId& table) const;
+
+ private:
   void propose_health_changes(TimePoint now) const;
   bool is_unheard(const NodeHealth& detector) const;
   bool is_silent(const NodeHealth& node, TimePoint now) const;
@@ -49,8 +49,6 @@ class FieldMonitor {
   /// For each detector that has ever been heard: the last time at which is_unheard was false.
   std::map<std::uint32_t, TimePoint> unlisted_at_;
   RateLimit silence_checks_{500ms};
-  Settlement settlement_;
-  std::size_t settlement_send_count_ = 0;
 };
 
 }  // namespace ras

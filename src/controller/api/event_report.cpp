@@ -225,6 +225,10 @@ Json convert_episode(const EpisodeSummary& episode) {
   document["entry_mw"] = round_mw(episode.carried_mw + episode.prefix_entries.back().load_mw);
   document["tripped_feeders"] = episode.tripped_feeders;
   document["tripped_mw"] = round_mw(episode.tripped_mw);
+  document["mixed_feeders"] = document["mixed_units"] = Json::array();
+  for (const ActuatorId actuator : episode.mixed_actuators) {
+    document[actuator.is_unit() ? "mixed_units" : "mixed_feeders"].push_back(actuator.index);
+  }
   document["excluded_feeders"] = episode.excluded_feeders;
   document["makeup_feeders"] = episode.makeup_feeders;
   const UnitOutputs& entry_units = episode.prefix_entries.back().units;

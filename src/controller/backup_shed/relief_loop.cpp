@@ -45,17 +45,20 @@ std::vector<RecentLoss> list_recent_losses(const ControllerContext& context, Tim
     }
   }
   const ElementEstimator& elements = context.estimator.elements;
+  std::set<ContingencyId> opened_later;
   for (const EventPointer& event : history.events | std::views::reverse) {
     if (event->get_comparable_time() < since) {
       break;
     }
     if (const EventRecord& record = event->record;
         !record.id.is_test && !event->is_unverified && !adds_no_deficit(record)) {
-      // An element that is out again has had another loss.
-      const bool has_returned = elements.estimate_loss(record, now) == ElementState::returned ||
-                                (get_step_kind(record) == StepKind::opening &&
-                                 elements.get_last_powered_time(record.id.contingency) >
-                                     record.detected_at + max_meter_decay);
+      // An element that is out again has had another loss. After a restart only the history shows
+      // that.
+      const bool has_returned = (get_step_kind(record) == StepKind::opening &&
+                                 (!opened_later.insert(record.id.contingency).second ||
+                                  elements.get_last_powered_time(record.id.contingency) >
+                                      record.detected_at + max_meter_decay)) ||
+                                elements.estimate_loss(record, now) == ElementState::returned;
       losses.push_back({record.id.contingency, record.detected_at, event, has_returned});
       if (!has_returned) {
         reported.insert(record.id.contingency);

@@ -24,6 +24,7 @@ bool TableMonitor::advance(TimePoint now) {
   if (!comparisons_.try_acquire(now) || registry_.has_event_within(timing::settling_time, now)) {
     return false;
   }
+  compared_at_ = now;
   const GridSnapshot grid = context_.estimator.take_snapshot(now);
   const History& history = context_.get_history();
   std::optional<std::string> deviation = compare_with_grid(grid, now);

@@ -16,6 +16,8 @@ class TableMonitor {
   bool advance(TimePoint now);
   /// Present while the table in force does not describe the grid.
   const std::optional<std::string>& get_deviation() const { return deviation_; }
+  /// The time of the latest comparison, if it has found a deviation; otherwise the epoch.
+  TimePoint get_deviation_time() const { return deviation_ ? compared_at_ : TimePoint{}; }
   /// Whether the deviation has outlasted the tables that follow ordinary switching.
   bool is_deviation_persistent(TimePoint now) const {
     return now - matched_at_ > timing::table_life;
@@ -31,6 +33,7 @@ class TableMonitor {
   RateLimit comparisons_{90ms};
   /// The latest comparison that began with no deviation.
   TimePoint matched_at_{};
+  TimePoint compared_at_{};
   bool was_different_ = false;
   std::optional<std::string> deviation_;
 };

@@ -12,6 +12,8 @@
 #include "controller/estimation/state_estimator.hpp"
 #include "controller/tables/default_calculation.hpp"
 #include "controller/tables/interim_default.hpp"
+#include "controller/ticks.hpp"
+#include "scheme/protocol/lease.hpp"
 #include "scheme/protocol/table_image.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/default_codec.hpp"
@@ -20,11 +22,11 @@
 namespace ras {
 namespace {
 
-/// A slot is still taken this close to its activation: a table that is a little late only makes
-/// events wait for their hold, while none for another period ages the one in use.
+/// A slot is still taken this close to its activation: a table that is a little late is better than
+/// none for another period.
 constexpr Duration min_snapshot_lead = 600ms;
 /// A table that is ready sooner waits until this long before its activation, and is computed again
-/// if the grid has changed. The rest is for the commit, the push, repairs and the settlement.
+/// if the grid has changed. The rest is for the commit, the push, repairs and acknowledgements.
 Duration get_proposal_lead() {
   return timing::table_period * 11 / 20;
 }
@@ -38,6 +40,8 @@ constexpr Duration max_comparable_skew = 200ms;
 constexpr std::size_t alarmed_difference_count = 3;
 /// The frequency does not wander by this much between a snapshot and the proposal of its table.
 constexpr double min_loss_drop_hz = 0.02;
+/// A deviation that outlasts so many urgent tables is not one that a new snapshot ends.
+constexpr std::size_t max_urgent_table_count = 3;
 /// More than a century of versions. A larger claim comes from a faulty node.
 constexpr Version max_version_jump = Version{1} << 31;
 constexpr Version max_reserved_version = Version{1} << 52;
@@ -45,10 +49,6 @@ constexpr Version max_reserved_version = Version{1} << 52;
 bool has_same_content(const StoredTable& first, const StoredTable& second) {
   return first.image.common == second.image.common && first.image.zones == second.image.zones &&
          first.details == second.details;
-}
-
-TimePoint get_next_activation(TimePoint now) {
-  return now - now.time_since_epoch() % timing::table_period + timing::table_period;
 }
 
 /// Whether a supply that is in service in snapshot has a site from which no node is heard. One that
@@ -212,6 +212,12 @@ void TableScheduler::advance(bool has_good_inputs, TimePoint now) {
     overdue_source_.request_stop();
   }
   compare_with_leader();
+  if (!monitor_.get_deviation()) {
+    urgent_table_count_ = 0;
+  }
+  if (has_good_inputs && !is_computing_table_ && is_urgent_table_due(now)) {
+    start_urgent_table(now);
+  }
   review_candidate(now);
   if (has_good_inputs && !is_computing_table_ && !candidate_) {
     start_table(now);
@@ -225,16 +231,62 @@ void TableScheduler::advance(bool has_good_inputs, TimePoint now) {
   }
 }
 
+std::optional<TableScheduler::Proposal> TableScheduler::find_latest_proposal() const {
+  if (proposal_.term == context_.consensus.term) {
+    return proposal_;
+  }
+  const TablePointer newest = context_.get_history().find_newest_table();
+  if (!newest) {
+    return std::nullopt;
+  }
+  const TableHeader& header = newest->image.header;
+  return Proposal{.activation_time = header.activation_time,
+                  .successor_time = get_successor_time(newest->image.id, header),
+                  .settings_revision = newest->settings_revision,
+                  .recloses_feeders = header.recloses_feeders};
+}
+
+bool TableScheduler::is_urgent_table_due(TimePoint now) const {
+  const History& history = context_.get_history();
+  const TablePointer active = history.find_active_table(now);
+  // A detector takes a table of level 0 to be the latest until its successor is due.
+  if (!context_.consensus.is_ready_leader || !active || needs_early_activation() ||
+      active->image.header.format_level == FormatLevel::level_0) {
+    return false;
+  }
+  const Proposal latest = *find_latest_proposal();
+  const std::uint64_t revision = history.settings.back()->revision;
+  const bool has_new_settings =
+      revision != latest.settings_revision && revision != urgent_revision_;
+  // The table in force deviates until the one that corrects it is active.
+  const bool has_new_deviation = urgent_table_count_ < max_urgent_table_count &&
+                                 monitor_.get_deviation_time() == now &&
+                                 !(latest.is_urgent && now < latest.activation_time);
+  // An event is open against the table in force. A restoration closes at a scheduled activation.
+  return (has_new_settings || has_new_deviation) &&
+         !registry_.has_event_within(timing::settling_time, now) &&
+         !restorations_.has_pending_feeders(now) &&
+         !(latest.recloses_feeders && now < latest.activation_time + timing::settling_time);
+}
+
+void TableScheduler::start_urgent_table(TimePoint now) {
+  ++urgent_table_count_;
+  urgent_revision_ = context_.get_history().settings.back()->revision;
+  take_snapshot({now + timing::snapshot_lead, now, context_.consensus.term, true});
+  start_computation();
+}
+
 void TableScheduler::start_table(TimePoint now) {
-  const Slot slot{get_next_activation(now), now,
+  const Slot slot{get_next_slot(now), now,
                   context_.consensus.is_ready_leader ? context_.consensus.term : 0};
   const Duration lead = slot.activation_time - now;
-  const TablePointer newest = context_.get_history().find_newest_table();
   const bool is_started =
       slot.activation_time == slot_.activation_time && (slot.term == slot_.term || slot.term == 0);
-  const bool is_committed =
-      slot.term != 0 && newest && newest->image.header.activation_time == slot.activation_time;
-  if (lead > timing::snapshot_lead || is_started || is_committed) {
+  // After a step of the time, the latest table can have any date.
+  const std::optional<Proposal> latest = find_latest_proposal();
+  const bool is_taken = slot.term != 0 && latest && slot.activation_time < latest->successor_time &&
+                        latest->successor_time <= now + get_max_lease_duration();
+  if (lead > timing::snapshot_lead || is_started || is_taken) {
     return;
   }
   // After a failover the field has been waiting, so any lead will do that keeps overlapping events
@@ -554,7 +606,7 @@ void TableScheduler::review_candidate(TimePoint now) {
       return;
     }
   }
-  if (can_recompute(now)) {
+  if (can_recompute(now) && !slot_.is_urgent) {
     if (now < slot_.activation_time - get_proposal_lead()) {
       return;
     }
@@ -565,11 +617,43 @@ void TableScheduler::review_candidate(TimePoint now) {
       return start_computation();
     }
   }
-  restorations_.record_recloses({slot_.snapshot_time, slot_.activation_time},
+  propose_candidate(now);
+}
+
+void TableScheduler::propose_candidate(TimePoint now) {
+  StoredTable& table = std::get<CommitTable>(*candidate_->command).table;
+  TableHeader& header = table.image.header;
+  TimePoint activation_time = slot_.activation_time;
+  if (header.format_level != FormatLevel::level_0) {
+    const TimePoint earliest_time = now + get_activation_lead();
+    const TimePoint promised_time = leases_.find_promised_time(now);
+    if (slot_.is_urgent && promised_time > earliest_time) {
+      // That allows for one repeat of the revocation.
+      if (now < slot_.snapshot_time + 2 * (timing::round_trip + ticks::slow)) {
+        return;
+      }
+      if (promised_time > slot_.activation_time) {
+        return candidate_.reset();
+      }
+    }
+    activation_time = std::max(
+        {slot_.is_urgent ? TimePoint{} : slot_.activation_time, earliest_time, promised_time});
+  }
+  if (std::exchange(header.activation_time, activation_time) != activation_time) {
+    const TableId id = table.image.id;
+    table = assign_table_id(std::move(table), id);
+  }
+  restorations_.record_recloses({slot_.snapshot_time, activation_time},
                                 candidate_->details->reclosing_feeders);
-  LogCommand command = std::move(*std::exchange(candidate_, std::nullopt)->command);
-  reserve_version(std::get<CommitTable>(command).table.image.id.version);
-  context_.outbox.proposals.push_back(std::move(command));
+  reserve_version(table.image.id.version);
+  leases_.record_proposal(table.image.id.version, activation_time, now);
+  proposal_ = {slot_.term,
+               activation_time,
+               get_successor_time(table.image.id, header),
+               table.settings_revision,
+               slot_.is_urgent,
+               header.recloses_feeders};
+  context_.outbox.proposals.push_back(std::move(*std::exchange(candidate_, std::nullopt)->command));
   difference_count_ = 0;
 }
 

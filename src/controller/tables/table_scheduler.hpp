@@ -7,7 +7,9 @@
 #include "controller/estimation/unsettled_losses.hpp"
 #include "controller/tables/ac_checker.hpp"
 #include "controller/tables/import_monitor.hpp"
+#include "controller/tables/lease_issuer.hpp"
 #include "controller/tables/plan_keeper.hpp"
+#include "controller/tables/table_monitor.hpp"
 
 namespace ras {
 
@@ -20,15 +22,20 @@ ComputedTable compute_single_entries(const GridModel& model, const GridSnapshot&
                                      const TablePlan* kept_plan = nullptr);
 
 /// Starts the computation of one table for each slot, and of the local default after a change of
-/// settings. The leader proposes its tables; a follower checks the leader's against its own.
+/// settings. The leader proposes its tables; a follower checks the leader's against its own. After
+/// a change of the grid or the settings, the leader computes an urgent table, which activates as
+/// soon as it can have reached the field.
 class TableScheduler {
  public:
   TableScheduler(const ControllerContext& context, const EventRegistry& registry,
-                 RestorationPlanner& restorations, DetailsCache& details_cache)
+                 RestorationPlanner& restorations, DetailsCache& details_cache,
+                 const TableMonitor& monitor, LeaseIssuer& leases)
       : context_(context),
         registry_(registry),
         restorations_(restorations),
-        details_cache_(details_cache) {}
+        details_cache_(details_cache),
+        monitor_(monitor),
+        leases_(leases) {}
 
   /// has_good_inputs is false while the telemetry or the clock cannot be trusted.
   void advance(bool has_good_inputs, TimePoint now);
@@ -57,6 +64,11 @@ class TableScheduler {
   void reserve_version(Version version);
   Version get_highest_version() const { return highest_version_; }
 
+  /// Whether an urgent table has not been proposed yet.
+  bool needs_early_activation() const {
+    return slot_.is_urgent && is_leading_slot() && (is_computing_table_ || candidate_);
+  }
+
   /// The details of the newest committed version; null if there is none.
   const TableDetails* get_newest_details() const {
     return newest_ ? newest_->details.get() : nullptr;
@@ -76,6 +88,8 @@ class TableScheduler {
     TimePoint snapshot_time{};
     /// The term in which this controller computes it as the leader; 0 as a follower.
     raft::Term term = 0;
+    /// activation_time is then only the latest that is useful.
+    bool is_urgent = false;
   };
 
   struct SlotDetails {
@@ -83,6 +97,20 @@ class TableScheduler {
     std::shared_ptr<const TableDetails> details;
   };
 
+  /// The leader's latest proposal of a version.
+  struct Proposal {
+    raft::Term term = 0;
+    TimePoint activation_time{};
+    TimePoint successor_time{};
+    std::uint64_t settings_revision = 0;
+    bool is_urgent = false;
+    bool recloses_feeders = false;
+  };
+
+  /// Of this term, or else the newest committed version as one.
+  std::optional<Proposal> find_latest_proposal() const;
+  bool is_urgent_table_due(TimePoint now) const;
+  void start_urgent_table(TimePoint now);
   void start_table(TimePoint now);
   void take_snapshot(const Slot& slot);
   void start_computation();
@@ -91,6 +119,8 @@ class TableScheduler {
   bool can_recompute(TimePoint now) const;
   /// Proposes the candidate once it is due, or computes it again if the grid has changed.
   void review_candidate(TimePoint now);
+  /// Sets the candidate's activation time, and proposes it, unless it must wait for the detectors.
+  void propose_candidate(TimePoint now);
   /// The table whose feeder order the slot's must keep, because a storm may move from one to the
   /// other. Null if there is none.
   TablePointer find_order_table() const;
@@ -105,11 +135,18 @@ class TableScheduler {
   const EventRegistry& registry_;
   RestorationPlanner& restorations_;
   DetailsCache& details_cache_;
+  const TableMonitor& monitor_;
+  LeaseIssuer& leases_;
   DriftMeter drift_meter_{context_.model};
   AcChecker ac_checker_{context_.model};
   ImportMonitor import_monitor_;
   PlanKeeper plan_keeper_;
   Slot slot_;
+  Proposal proposal_;
+  /// Since the table in force last described the grid.
+  std::size_t urgent_table_count_ = 0;
+  /// The latest settings revision for which an urgent table has been started.
+  std::uint64_t urgent_revision_ = 0;
   /// The snapshot of slot_, and the losses that latest_snapshot_ adds to it.
   GridSnapshot planned_snapshot_;
   std::vector<UnsettledLoss> applied_losses_;

@@ -28,6 +28,8 @@ struct EpisodeSummary {
   UnitOutputs tripped_units;
   UnitSet excluded_units;
   UnitSet makeup_units;
+  /// Those whose trip from a table is stored with another version than its event's.
+  std::set<ActuatorId> mixed_actuators;
 };
 
 /// episode is a result of History::find_episode or History::get_episodes, and not empty.

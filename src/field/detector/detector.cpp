@@ -1,7 +1,9 @@
 #include "field/detector/detector.hpp"
 
 #include <algorithm>
+#include <ranges>
 
+#include "scheme/protocol/lease.hpp"
 #include "scheme/protocol/loss_history.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/entry.hpp"
@@ -134,6 +136,21 @@ void Detector::report_event(const Detection& detection, TimePoint now) {
   }
 }
 
+void Detector::relay_certificate(const TableId& table, TimePoint now) {
+  const auto* const fragments = table_server_.find_fragments(table);
+  if (!has_multicast_ || fragments == nullptr ||
+      std::ranges::none_of(std::views::values(tables_.get_tables()), [&](const CachedTable& held) {
+        return held.id < table &&
+               now + timing::arrival_bound < get_successor_time(held.id, held.header);
+      })) {
+    return;
+  }
+  const auto certificate = std::ranges::find_if(*fragments, &TableFragment::is_certificate);
+  actions_.messages.push_back({Destination::to_everyone(), certificate != fragments->end()
+                                                               ? *certificate
+                                                               : fragments->front()});
+}
+
 void Detector::start_test(const TestOrder& order, TimePoint now) {
   const TimePoint expired_before = now - timing::event_life;
   std::erase_if(tests_, [&](const auto& test) { return test.second < expired_before; });
@@ -163,8 +180,12 @@ void Detector::process_notice(const EventNotice& notice, TimePoint now) {
 }
 
 bool Detector::process_message(const ReceivedMessage& received, TimePoint now) {
-  if (const auto* const settlement = std::get_if<Settlement>(&received.message)) {
-    stamper_.add_settlement(*settlement);
+  if (const auto* const lease = std::get_if<Lease>(&received.message)) {
+    if (clock_.is_checked() &&
+        stamper_.get_lease_holder().add_lease(*lease, clock_.get_start_time(), now) &&
+        lease->is_reply_requested) {
+      send_heartbeat(now);
+    }
     return true;
   }
   if (const auto* const request = std::get_if<TableRequest>(&received.message)) {
@@ -268,7 +289,7 @@ void Detector::process_table(const TableImage& image, const SharedFragments& fra
     }
   }
   journal_.review_queue(now);
-  // The heartbeat acknowledges the table, and the leader settles it once all detectors have.
+  // The heartbeat acknowledges the table, and the leader retires the last once all detectors have.
   send_heartbeat(now);
 }
 
@@ -308,6 +329,7 @@ void Detector::poll_field_nodes(TimePoint now) {
 
 void Detector::send_reports(TimePoint now) {
   const Instant instant{clock_.get_monotonic(now), now};
+  const std::size_t earlier_loss_count = actions_.losses.size();
   if (clock_.is_checked()) {
     for (auto& [detection, monotonic] : unreported_) {
       detection.detected_at = get_time(monotonic);
@@ -320,6 +342,9 @@ void Detector::send_reports(TimePoint now) {
     unreported_.clear();
   }
   broadcaster_.handle_timer(events_, tables_, now, actions_.messages);
+  if (actions_.losses.size() > earlier_loss_count && !events_.get_events().empty()) {
+    relay_certificate(events_.choose_table(events_.get_events().back()), now);
+  }
   const std::vector<PointSample> samples = losses_.take_samples(instant);
   if (!samples.empty() && tables_.find_usable(now) != nullptr) {
     for (const PointSample& sample : samples) {
@@ -350,6 +375,7 @@ TimePoint Detector::get_role_deadline() const {
 
 void Detector::complete_heartbeat(Heartbeat& heartbeat) {
   heartbeat.elements = losses_.take_statuses();
+  heartbeat.acknowledged_lease = stamper_.get_lease_holder().find_lease_id();
   heartbeat.needs_frequency = losses_.needs_frequency();
   // send_reports holds every loss until the clock is checked.
   if (!clock_.is_checked()) {

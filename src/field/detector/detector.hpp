@@ -32,6 +32,7 @@ class Detector final : public FieldNode {
   void disable_multicast() override {
     FieldNode::disable_multicast();
     broadcaster_.disable_multicast();
+    has_multicast_ = false;
   }
   std::optional<std::size_t> find_largest_entry_size() const override;
 
@@ -63,6 +64,9 @@ class Detector final : public FieldNode {
   void send_power_readings(Instant now);
   void poll_field_nodes(TimePoint now);
   void report_event(const Detection& detection, TimePoint now);
+  /// A substation that has missed an urgent table expects none yet, and takes a bitmap for it only
+  /// with the proof that it exists.
+  void relay_certificate(const TableId& table, TimePoint now);
   void start_test(const TestOrder& order, TimePoint now);
 
   LossDetector losses_;
@@ -85,6 +89,7 @@ class Detector final : public FieldNode {
   FragmentForwarder forwarder_{self_};
   /// The tests that have been started, with their detection times.
   std::map<EventId, TimePoint> tests_;
+  bool has_multicast_ = true;
 };
 
 }  // namespace ras

@@ -31,10 +31,11 @@ constexpr std::array<Round, 5> rounds = {{{0ms, BitmapPlanes::none, true},
                                           {160ms, BitmapPlanes::both, true}}};
 
 /// A second copy straight after the first makes a lost or delayed packet cost only its own time on
-/// the link. A held event would gain nothing.
+/// the link. An event that is held with no candidates would gain nothing.
 void duplicate_unheld_notices(std::vector<OutgoingMessage>& messages, std::size_t first_index) {
   for (std::size_t index = first_index, end = messages.size(); index < end; ++index) {
-    if (std::get<EventNotice>(messages[index].message).event.hold == Duration{}) {
+    if (const EventRecord& event = std::get<EventNotice>(messages[index].message).event;
+        event.hold == Duration{} || event.candidate_mask != 0) {
       messages.push_back(messages[index]);
     }
   }

@@ -3,38 +3,34 @@
 #include <algorithm>
 #include <utility>
 
+#include "scheme/protocol/lease.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/entry.hpp"
 
 namespace ras {
 namespace {
 
-constexpr std::size_t max_settlement_count = 4;
 /// A relay's scan of 250 ms, and the time that the substations take to agree on an instant.
 constexpr Duration max_analogue_lag = 350ms;
 
-/// The snapshot time of the table that is due to be active at the time.
-TimePoint get_scheduled_snapshot(TimePoint time) {
-  return time - time.time_since_epoch() % timing::table_period - timing::snapshot_lead;
-}
-
-bool is_successor_due(const TableHeader& header, TimePoint time) {
-  return time >= header.activation_time + timing::table_period;
-}
-
 }  // namespace
 
-void EventStamper::add_settlement(const Settlement& settlement) {
-  settled_at_.try_emplace(settlement.table, settlement.settled_at);
-  if (settled_at_.size() > max_settlement_count) {
-    settled_at_.erase(settled_at_.begin());
+bool EventStamper::may_be_retired(const CachedTable& table, TimePoint started_at,
+                                  TimePoint time) const {
+  const bool is_successor_due = time >= get_successor_time(table.id, table.header);
+  if (is_successor_due &&
+      std::ranges::binary_search(table.header.unheard_detectors, detector_index_)) {
+    return true;
   }
+  // An earlier run may have acknowledged a later table. At level 0 none activates before it is due.
+  return table.id.snapshot_time < started_at &&
+         (is_successor_due || table.header.format_level != FormatLevel::level_0) &&
+         !lease_holder_.is_latest_version(table.id.version, time);
 }
 
 EventRecord EventStamper::stamp(const Detection& detection, const TableStore& tables,
                                 TimePoint started_at, TimePoint sent_at,
                                 bool may_name_table) const {
-  const TimePoint scheduled_snapshot = get_scheduled_snapshot(detection.detected_at);
   EventRecord event{.id = detection.id,
                     .detected_at = detection.detected_at,
                     .hold = sent_at - detection.detected_at + timing::arrival_bound,
@@ -46,13 +42,9 @@ EventRecord EventStamper::stamp(const Detection& detection, const TableStore& ta
     event.hold += disputed_report_delay;
   }
   const CachedTable* const table = tables.find_usable(detection.detected_at);
-  // An earlier run of this process may have acknowledged the table that is due, or the leader may
-  // have settled it without this detector. Other sites then send their events with no hold, so an
-  // older table must not become their version.
+  // Other sites do not wait for a retired table, so it must not become their version.
   if (table == nullptr || !may_name_table ||
-      (is_successor_due(table->header, detection.detected_at) &&
-       (started_at > scheduled_snapshot ||
-        std::ranges::binary_search(table->header.unheard_detectors, detector_index_)))) {
+      may_be_retired(*table, started_at, detection.detected_at)) {
     // The history needs the local default that the field holds, which may since have been replaced.
     if (const CachedTable* const newest = tables.find_newest()) {
       event.table = newest->header.default_table;
@@ -65,12 +57,9 @@ EventRecord EventStamper::stamp(const Detection& detection, const TableStore& ta
     return event;
   }
   event.table = table->id;
-  if (const auto settlement = settled_at_.find(table->id);
-      settlement != settled_at_.end() && !is_successor_due(table->header, sent_at) &&
-      !detection.is_power_disputed) {
-    const TimePoint unanimous_since = std::max(table->header.activation_time, settlement->second);
-    event.hold = std::clamp(unanimous_since + timing::arrival_bound - event.detected_at, Duration{},
-                            timing::arrival_bound);
+  if (!detection.is_power_disputed) {
+    const std::uint16_t candidate_mask = lease_holder_.shorten_hold(event, sent_at);
+    event.candidate_mask = table->header.format_level != FormatLevel::level_0 ? candidate_mask : 0;
   }
   // Relays that disagree on the value can still agree that the loss is smaller than the table's.
   if (const auto& rules = table->content->common.contingencies;

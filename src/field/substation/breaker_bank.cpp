@@ -249,7 +249,7 @@ void BreakerBank::discard_failed_trips(Breaker& breaker, TimePoint now) {
 }
 
 void BreakerBank::trip(const BreakerCommand& command, const std::optional<EventRecord>& event,
-                       TimePoint now, std::vector<BreakerCommand>& commands) {
+                       TimePoint now, std::vector<BreakerCommand>& commands, bool is_provisional) {
   Breaker& breaker = breakers_.at(get_index(command.actuator.get_feeder()));
   const TimePoint closes_by = breaker.commanded_at + closing_timeout;
   const bool may_be_closing = !breaker.last_trip && now < closes_by;
@@ -281,11 +281,22 @@ void BreakerBank::trip(const BreakerCommand& command, const std::optional<EventR
   if (breaker.pending_trips.size() == max_pending_trip_count) {
     breaker.pending_trips.pop_back();
   }
-  breaker.pending_trips.push_back({.trip = *breaker.last_trip,
-                                   .expires_at = command.expires_at,
-                                   .check_at = now + get_opening_timeout(),
-                                   .was_closed = was_closed,
-                                   .closes_by = may_be_closing ? closes_by : TimePoint{}});
+  breaker.pending_trips.push_back(
+      {.trip = *breaker.last_trip,
+       .expires_at = command.expires_at,
+       .check_at = now + get_opening_timeout(),
+       .was_closed = was_closed,
+       .closes_by = may_be_closing ? closes_by : TimePoint{},
+       .provisional_until = is_provisional ? now + timing::trip_deadline : TimePoint{}});
+}
+
+void BreakerBank::confirm_version(FeederId feeder, Version version, TimePoint now) {
+  for (PendingTrip& pending : breakers_.at(get_index(feeder)).pending_trips) {
+    if (std::exchange(pending.provisional_until, {}) != TimePoint{}) {
+      pending.trip.record.version = version;
+      pending.check_at = std::min(pending.check_at, now + held_confirmation_delay);
+    }
+  }
 }
 
 void BreakerBank::close(FeederId feeder, TimePoint now, std::vector<BreakerCommand>& commands) {
@@ -302,6 +313,11 @@ std::optional<TripOutcome> BreakerBank::check_outcome(const Breaker& breaker, Pe
   if (now < pending.check_at) {
     return std::nullopt;
   }
+  if (now < pending.provisional_until) {
+    pending.check_at = pending.provisional_until;
+    return std::nullopt;
+  }
+  pending.provisional_until = {};
   pending.check_at = no_deadline;
   if (!pending.was_closed) {
     return std::nullopt;
@@ -352,6 +368,7 @@ void BreakerBank::shift_pending_trips(Duration step) {
       shift_trip_times(pending.trip.record, pending.trip.event, step);
       pending.expires_at += step;
       pending.closes_by += pending.closes_by == TimePoint{} ? 0us : step;
+      pending.provisional_until += pending.provisional_until == TimePoint{} ? 0us : step;
       pending.check_at += pending.check_at == no_deadline ? 0us : step;
     }
   }

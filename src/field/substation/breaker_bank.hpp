@@ -81,9 +81,12 @@ class BreakerBank {
   }
 
   /// Appends a command, unless the breaker is known to be open. One of unknown position is
-  /// commanded: a needless command is harmless, and a missed one is not.
+  /// commanded: a needless command is harmless, and a missed one is not. If is_provisional, its
+  /// outcome waits for confirm_version, for at most timing::trip_deadline.
   void trip(const BreakerCommand& command, const std::optional<EventRecord>& event, TimePoint now,
-            std::vector<BreakerCommand>& commands);
+            std::vector<BreakerCommand>& commands, bool is_provisional = false);
+  /// Gives the feeder's provisional trip, if it has one, the version that has won.
+  void confirm_version(FeederId feeder, Version version, TimePoint now);
   void close(FeederId feeder, TimePoint now, std::vector<BreakerCommand>& commands);
 
   /// Returns the trips whose outcome has become known or has changed.
@@ -108,6 +111,8 @@ class BreakerBank {
     TimePoint closes_by{};
     /// An earlier run gave the command. A closed breaker may have failed, or been closed by hand.
     bool is_restored = false;
+    /// Until then the record's version can change.
+    TimePoint provisional_until{};
   };
 
   struct Breaker {

@@ -74,9 +74,27 @@ Selection& SelectionLog::find_or_add_selection(const EventRecord& report, Versio
   return selection;
 }
 
+void SelectionLog::mark_provisional(const EventRecord& report, Version version) {
+  for (Entry& entry : entries_) {
+    entry.is_provisional |= entry.due_at != no_deadline && entry.selection.version == version &&
+                            is_same_loss(entry.selection.report, report);
+  }
+}
+
+void SelectionLog::move_provisional_selection(const EventRecord& report, Version version) {
+  for (Entry& entry : entries_) {
+    if (entry.is_provisional && version != default_version &&
+        is_same_loss(entry.selection.report, report)) {
+      entry.selection.report = report;
+      entry.selection.version = version;
+      entry.is_provisional = false;
+    }
+  }
+}
+
 bool SelectionLog::queue_statements(ConfirmationQueue& confirmations, TimePoint now) {
   bool has_queued = false;
-  for (auto& [selection, due_at] : entries_) {
+  for (auto& [selection, due_at, is_provisional] : entries_) {
     if (now < due_at) {
       continue;
     }
@@ -92,6 +110,7 @@ bool SelectionLog::queue_statements(ConfirmationQueue& confirmations, TimePoint 
     selection.units.clear();
     selection.feeders.clear();
     due_at = no_deadline;
+    is_provisional = false;
     has_queued = true;
   }
   return has_queued;
@@ -102,7 +121,7 @@ TimePoint SelectionLog::get_deadline() const {
 }
 
 void SelectionLog::shift_times(Duration step) {
-  for (auto& [selection, due_at] : entries_) {
+  for (auto& [selection, due_at, is_provisional] : entries_) {
     if (due_at != no_deadline) {
       shift_event_time(selection.report, step);
       due_at += step;

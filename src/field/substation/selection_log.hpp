@@ -22,6 +22,10 @@ class SelectionLog {
   /// The same for units.
   void record_units(const EventRecord& report, Version version, const UnitSet& units,
                     TimePoint now);
+  /// The event's selection on the version was made during its hold.
+  void mark_provisional(const EventRecord& report, Version version);
+  /// Gives such a selection, if the event has one, the report and the version. It is then final.
+  void move_provisional_selection(const EventRecord& report, Version version);
   /// Moves the selections that are due to confirmations. Returns whether there were any.
   bool queue_statements(ConfirmationQueue& confirmations, TimePoint now);
   TimePoint get_deadline() const;
@@ -33,6 +37,7 @@ class SelectionLog {
     Selection selection;
     /// no_deadline for an entry that is free. It keeps the capacity of its lists.
     TimePoint due_at = no_deadline;
+    bool is_provisional = false;
   };
 
   Selection& find_or_add_selection(const EventRecord& report, Version version, TimePoint now);

@@ -107,6 +107,12 @@ void SubstationNode::handle_message(const ReceivedMessage& received, Duration mo
     fragment_received_at_ = monotonic;
   }
   FieldNode::handle_message(received, monotonic);
+  // An event's bitmap can be waiting for the proof that its table exists.
+  if (const auto* const fragment = std::get_if<TableFragment>(&received.message);
+      fragment != nullptr && (fragment->is_certificate() || !fragment->signer) &&
+      trips_.has_live_event()) {
+    evaluate_events(get_time(monotonic));
+  }
 }
 
 void SubstationNode::process_notice(const EventNotice& notice, TimePoint now) {

@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <ranges>
 
+#include "scheme/protocol/lease.hpp"
+
 namespace ras {
 
 bool may_have_missed_table(const TableStore& tables, const TableId& table, TimePoint now) {
   if (const CachedTable* const newest = tables.find_newest();
       newest != nullptr && table.version > newest->id.version) {
-    return now + timing::arrival_bound >= newest->header.activation_time + timing::table_period;
+    return now + timing::arrival_bound >= get_successor_time(newest->id, newest->header);
   }
   return std::ranges::all_of(std::views::keys(tables.get_tables()), [&](const TableId& held) {
     return table.version > held.version ||

@@ -10,7 +10,7 @@
 namespace ras {
 
 /// Whether a successor of the newest held table is due, or the held versions leave a gap for this
-/// one. If neither holds, no controller has published it.
+/// one. If neither holds, it is an urgent table or a forgery, and needs its certificate.
 bool may_have_missed_table(const TableStore& tables, const TableId& table, TimePoint now);
 
 /// Whether the latest signed data lets the scheme open the feeder.

@@ -176,6 +176,7 @@ bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool 
     context_.table_receiver.request_table(prefix.table, now);
   }
   if (is_held(prefix, now)) {
+    command_early_targets(prefix, now);
     return false;
   }
   selection_.clear();
@@ -280,6 +281,23 @@ bool TripEngine::is_held_until(TimePoint release_at, TimePoint now) {
   return true;
 }
 
+void TripEngine::command_early_targets(const EventPrefix& prefix, TimePoint now) {
+  const auto first_held = std::ranges::find_if(prefix.events, [&](const EventRecord& event) {
+    const TimePoint release_at = context_.clock.get_release_time(event, now);
+    return release_at != now && release_at > holds_ended_at_;
+  });
+  early_targets_.select_targets(context_.events, prefix, {first_held, prefix.events.end()},
+                                context_.tables, selector_);
+  selection_.assign(early_targets_.get_feeders().begin(), early_targets_.get_feeders().end());
+  unit_selection_.assign(early_targets_.get_units().begin(), early_targets_.get_units().end());
+  if (!selection_.empty() || !unit_selection_.empty()) {
+    const EventRecord& event = prefix.events.back();
+    command_units(event, prefix.table.version, now, true);
+    command_selection(event, prefix.table.version, now, true);
+    context_.selections.mark_provisional(event, prefix.table.version);
+  }
+}
+
 void TripEngine::append_top_up(const LiveEvent& live, const EventPrefix& prefix,
                                const CachedTable& table) {
   const TableFinder find_table = context_.tables.make_table_finder();
@@ -314,7 +332,8 @@ void TripEngine::append_top_up(const LiveEvent& live, const EventPrefix& prefix,
 }
 
 void TripEngine::append_bitmap_feeders(const LiveEvent& live, const TableId& table, TimePoint now) {
-  if (!may_have_missed_table(context_.tables, table, now)) {
+  if (!may_have_missed_table(context_.tables, table, now) &&
+      !context_.table_receiver.is_certified(table)) {
     return;
   }
   for (const auto& [version, feeder] : live.bitmap_feeders) {
@@ -368,19 +387,24 @@ void TripEngine::append_reclosed_feeders(const CachedTable& table, ContingencyId
   }
 }
 
-void TripEngine::command_selection(const EventRecord& event, Version version, TimePoint now) {
+void TripEngine::command_selection(const EventRecord& event, Version version, TimePoint now,
+                                   bool is_provisional) {
+  context_.selections.move_provisional_selection(event, version);
   context_.selections.record_selection(event, version, selection_, now);
   BreakerBank& breakers = context_.breakers;
   for (const FeederId feeder : selection_) {
     if (is_commanded(event, breakers.get_last_trip(feeder), breakers.get_last_command_time(feeder),
                      now)) {
+      if (!is_provisional && !event.id.is_test && version != default_version) {
+        breakers.confirm_version(feeder, version, now);
+      }
       continue;
     }
     const BreakerCommand command = make_trip_command(feeder, event, version);
     if (event.id.is_test) {
       command_test(command, event, breakers.get_load_mw(feeder), now);
     } else {
-      breakers.trip(command, event, now, context_.commands);
+      breakers.trip(command, event, now, context_.commands, is_provisional);
     }
   }
 }
@@ -395,18 +419,23 @@ void TripEngine::select_units(const EventPrefix& prefix, const CachedTable& tabl
   }
 }
 
-void TripEngine::command_units(const EventRecord& event, Version version, TimePoint now) {
+void TripEngine::command_units(const EventRecord& event, Version version, TimePoint now,
+                               bool is_provisional) {
+  context_.selections.move_provisional_selection(event, version);
   context_.selections.record_units(event, version, unit_selection_, now);
   UnitBank& units = context_.units;
   for (const UnitId unit : unit_selection_) {
     if (is_commanded(event, units.get_last_trip(unit), units.get_last_command_time(unit), now)) {
+      if (!is_provisional && !event.id.is_test) {
+        units.confirm_version(unit, version, now);
+      }
       continue;
     }
     const BreakerCommand command = make_trip_command(unit, event, version);
     if (event.id.is_test) {
       command_test(command, event, units.get_output_mw(unit), now);
     } else {
-      units.trip(command, event, now, context_.commands);
+      units.trip(command, event, now, context_.commands, is_provisional);
     }
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "field/substation/early_targets.hpp"
 #include "field/substation/quota_replacer.hpp"
 #include "scheme/protocol/episode_entry.hpp"
 
@@ -28,6 +29,7 @@ class TripEngine {
   /// Commands the targets of every live event that is not held. Returns whether the local default
   /// has acted.
   bool trip_targets(bool is_degraded, TimePoint now);
+  bool has_live_event() const { return !live_events_.empty(); }
   /// When the next hold ends.
   TimePoint get_deadline() const { return release_at_; }
 
@@ -66,15 +68,20 @@ class TripEngine {
   bool is_held(const EventPrefix& prefix, TimePoint now);
   bool is_held_until(TimePoint release_at, TimePoint now);
 
+  /// Commands what every candidate version selects for the prefix's last event, which is held.
+  void command_early_targets(const EventPrefix& prefix, TimePoint now);
   void append_top_up(const LiveEvent& live, const EventPrefix& prefix, const CachedTable& table);
   /// For a substation that lacks the table.
   void append_bitmap_feeders(const LiveEvent& live, const TableId& table, TimePoint now);
   void append_undone_trips(const EventPrefix& prefix);
   void append_reclosed_feeders(const CachedTable& table, ContingencyId contingency);
-  void command_selection(const EventRecord& event, Version version, TimePoint now);
+  /// While is_provisional, a later call for the same feeders can state another version.
+  void command_selection(const EventRecord& event, Version version, TimePoint now,
+                         bool is_provisional = false);
   /// Replaces unit_selection_ with this substation's units among the event's targets.
   void select_units(const EventPrefix& prefix, const CachedTable& table);
-  void command_units(const EventRecord& event, Version version, TimePoint now);
+  void command_units(const EventRecord& event, Version version, TimePoint now,
+                     bool is_provisional = false);
   void command_test(const BreakerCommand& command, const EventRecord& event, float power_mw,
                     TimePoint now);
 
@@ -87,6 +94,7 @@ class TripEngine {
 
   // Reused buffers.
   TargetSelector selector_;
+  EarlyTargets early_targets_{context_.breakers.get_feeders(), context_.units.get_units()};
   std::vector<FeederId> selection_;
   std::vector<FeederId> entry_;
   UnitSet unit_selection_;

@@ -59,7 +59,7 @@ TimePoint UnitBank::get_last_command_time(UnitId unit) const {
 }
 
 void UnitBank::trip(const BreakerCommand& command, const std::optional<EventRecord>& event,
-                    TimePoint now, std::vector<BreakerCommand>& commands) {
+                    TimePoint now, std::vector<BreakerCommand>& commands, bool is_provisional) {
   Breaker& breaker = breakers_.at(get_index(command.actuator.get_unit()));
   if (breaker.position == EarlierPosition::open) {
     return;
@@ -72,8 +72,18 @@ void UnitBank::trip(const BreakerCommand& command, const std::optional<EventReco
   if (breaker.pending_trips.size() == max_pending_trip_count) {
     breaker.pending_trips.pop_back();
   }
-  breaker.pending_trips.push_back(
-      {*breaker.last_trip, command.expires_at, now + breaker.opening_timeout});
+  breaker.pending_trips.push_back({*breaker.last_trip, command.expires_at,
+                                   now + breaker.opening_timeout, false,
+                                   is_provisional ? now + timing::trip_deadline : TimePoint{}});
+}
+
+void UnitBank::confirm_version(UnitId unit, Version version, TimePoint now) {
+  for (PendingTrip& pending : breakers_.at(get_index(unit)).pending_trips) {
+    if (std::exchange(pending.provisional_until, {}) != TimePoint{}) {
+      pending.trip.record.version = version;
+      pending.check_at = now;
+    }
+  }
 }
 
 std::optional<TripOutcome> UnitBank::check_outcome(const Breaker& breaker, PendingTrip& pending,
@@ -81,6 +91,11 @@ std::optional<TripOutcome> UnitBank::check_outcome(const Breaker& breaker, Pendi
   if (now < pending.check_at) {
     return std::nullopt;
   }
+  if (now < pending.provisional_until) {
+    pending.check_at = pending.provisional_until;
+    return std::nullopt;
+  }
+  pending.provisional_until = {};
   pending.check_at = no_deadline;
   if (pending.has_opened) {
     return TripOutcome::tripped;
@@ -135,6 +150,7 @@ void UnitBank::shift_pending_trips(Duration step) {
     for (PendingTrip& pending : breaker.pending_trips) {
       shift_trip_times(pending.trip.record, pending.trip.event, step);
       pending.expires_at += step;
+      pending.provisional_until += pending.provisional_until == TimePoint{} ? 0us : step;
       pending.check_at += pending.check_at == no_deadline ? 0us : step;
     }
   }

@@ -24,9 +24,10 @@ class UnitBank {
   TimePoint get_last_command_time(UnitId unit) const;
 
   /// Appends a trip command, unless the breaker is known to be open. It allocates only while an
-  /// earlier command has no outcome.
+  /// earlier command has no outcome. is_provisional is as for BreakerBank.
   void trip(const BreakerCommand& command, const std::optional<EventRecord>& event, TimePoint now,
-            std::vector<BreakerCommand>& commands);
+            std::vector<BreakerCommand>& commands, bool is_provisional = false);
+  void confirm_version(UnitId unit, Version version, TimePoint now);
   /// Returns the trips whose outcome has become known or has changed.
   std::vector<CommandedTrip> take_outcomes(TimePoint now);
   TimePoint get_deadline() const;
@@ -42,6 +43,8 @@ class UnitBank {
     TimePoint expires_at{};
     TimePoint check_at{};
     bool has_opened = false;
+    /// Until then the record's version can change.
+    TimePoint provisional_until{};
   };
 
   struct Breaker {

@@ -27,7 +27,7 @@ constexpr std::array<TypePolicy, std::variant_size_v<Message>> policies = {{
     {Scheme::signature, {true, false, false}},  // TestOrder
     {Scheme::mac, {true, true, true}},          // Heartbeat
     {Scheme::mac, {true, true, true}},          // TimeReply
-    {Scheme::signature, {true, false, false}},  // Settlement
+    {Scheme::signature, {true, false, false}},  // Lease
     {Scheme::embedded, {true, false, false}},   // TableFragment
     // When a push is late, every substation asks at once, and signatures would saturate a
     // controller.

@@ -105,13 +105,16 @@ struct EventRecord {
   /// The element is a unit that the scheme has tripped for this earlier event, which has counted
   /// the loss. The record then adds nothing to any entry.
   std::optional<EventId> commanded_by;
+  /// From format level 1, in a report with a hold: a bit for each version that can win, as
+  /// get_candidate_bit of protocol/lease.hpp has it. 0 if they are not known.
+  std::uint16_t candidate_mask = 0;
   /// Not stored or compared, and sent only beside the records of a notice or a LossHistory. Absent
   /// in a record that was sent under KeyScheme::shared.
   std::optional<ReportOrigin> origin;
 
   RAS_FIELDS(id, detected_at, table, stored_episode_start, hold, removed_field,
              stored_standing_contingencies, power_kw, max_clock_lead, is_disarmed, clock_correction,
-             remaining_kw, witness_kw, default_start, manual_shed_kw, commanded_by)
+             remaining_kw, witness_kw, default_start, manual_shed_kw, commanded_by, candidate_mask)
   bool operator==(const EventRecord& other) const { return tie_fields() == other.tie_fields(); }
 };
 
@@ -418,6 +421,15 @@ struct HeldExemptions {
   RAS_FIELDS(default_table, protected_feeders, inhibited_feeders)
 };
 
+/// A later lease has a higher one.
+struct LeaseId {
+  std::uint64_t term = 0;
+  std::uint32_t sequence = 0;
+
+  auto operator<=>(const LeaseId&) const = default;
+  RAS_FIELDS(term, sequence)
+};
+
 /// Every node to the controllers, each second and on any change.
 struct Heartbeat {
   static constexpr std::size_t max_failed_path_count = 128;
@@ -462,12 +474,14 @@ struct Heartbeat {
   std::uint16_t frequency_scan_ms = 0;
   /// From a substation to which no fragment of any table has come for two periods.
   bool receives_no_tables = false;
+  /// From a detector: the lease that it holds. It never uses an earlier one again.
+  std::optional<LeaseId> acknowledged_lease;
 
   RAS_FIELDS(sent_at, time_request, newest_table, newest_table_received_at, default_table,
              alarm_mask, drop_counts, key_epochs, failed_paths, timing_digest, elements,
              provisioned_model, openings, is_close_blocked, journal_version, failed_restoration_at,
              unclosed_feeders, supported_format_level, exemptions, needs_frequency,
-             frequency_scan_ms, receives_no_tables)
+             frequency_scan_ms, receives_no_tables, acknowledged_lease)
 };
 
 /// To the sender of a Heartbeat that has a time_request.
@@ -486,13 +500,46 @@ struct TimeReply {
   RAS_FIELDS(time_request, sender_time, max_error, is_confirmed, wall_lead, plane)
 };
 
-/// Leader to the detectors: since settled_at, every detector that could name an older table has
-/// held this one. settled_at is the latest of their newest_table_received_at.
-struct Settlement {
-  TableId table;
-  TimePoint settled_at{};
+/// A committed version, and the times of the events for which a detector can name it.
+struct LeasedVersion {
+  Version version = default_version;
+  TimePoint activation_time{};
+  TimePoint retired_at{};
 
-  RAS_FIELDS(table, settled_at)
+  bool operator==(const LeasedVersion&) const = default;
+  RAS_FIELDS(version, activation_time, retired_at)
+};
+
+/// Leader to the detectors; see protocol/lease.hpp.
+struct Lease {
+  /// These two keep it within one datagram.
+  static constexpr std::size_t max_version_count = 16;
+  static constexpr std::size_t max_detector_count = 4800;
+
+  /// Only release 0.2 reads these two: since settled_at, no detector names an older table.
+  TableId settled_table;
+  TimePoint settled_at{};
+  LeaseId id;
+  /// A majority was still in the leader's term at this time.
+  TimePoint confirmed_at{};
+  /// No detector names a version that is not listed for an event before this time.
+  TimePoint valid_until{};
+  /// In ascending order, without those that have been retired for longer than an event's life.
+  std::vector<LeasedVersion> versions;
+  /// A bit for each detector that must not rely on valid_until, lowest bit first. The leader does
+  /// not hear them, so it could not revoke the promise.
+  Bytes excluded_detectors;
+  /// A table waits for the acknowledgements.
+  bool is_reply_requested = false;
+
+  bool is_granted_to(std::uint32_t detector) const {
+    return detector < max_detector_count &&
+           (detector / 8 >= excluded_detectors.size() ||
+            (excluded_detectors[detector / 8] >> detector % 8 & 1) == 0);
+  }
+
+  RAS_FIELDS(settled_table, settled_at, id, confirmed_at, valid_until, versions, excluded_detectors,
+             is_reply_requested)
 };
 
 /// What the controllers sign, once for each table.
@@ -670,10 +717,9 @@ struct ManualShedNotice {
 };
 
 /// The index of an alternative is its wire type: append only.
-using Message =
-    std::variant<EventNotice, Telemetry, Confirmation, Acknowledgement, BreakerOrder, TestOrder,
-                 Heartbeat, TimeReply, Settlement, TableFragment, TableRequest, PeerPacket,
-                 DetectorTimeReply, LossHistory, PowerReadings, Endorsement, ManualShedNotice,
-                 FragmentRelay, RosterPoll, RosterReply>;
+using Message = std::variant<EventNotice, Telemetry, Confirmation, Acknowledgement, BreakerOrder,
+                             TestOrder, Heartbeat, TimeReply, Lease, TableFragment, TableRequest,
+                             PeerPacket, DetectorTimeReply, LossHistory, PowerReadings, Endorsement,
+                             ManualShedNotice, FragmentRelay, RosterPoll, RosterReply>;
 
 }  // namespace ras

@@ -5,7 +5,7 @@
 namespace ras {
 
 /// The largest TargetBitmap::bits that a detector sends in one notice.
-inline constexpr std::size_t max_bitmap_size = 700;
+inline constexpr std::size_t max_bitmap_size = 680;
 
 /// Encodes sorted feeders as compressed bitmaps of at most max_size bytes each. An entry is mostly
 /// whole zones, so one is normally enough. max_size must be at least 16.

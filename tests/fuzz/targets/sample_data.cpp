@@ -47,7 +47,7 @@ std::vector<Message> make_sample_messages() {
           TestOrder{{1, 2, true}, sample_time + 200ms},
           Heartbeat{sample_time, 1s, table},
           TimeReply{sample_time.time_since_epoch(), sample_time},
-          Settlement{table, sample_time - 1s},
+          Lease{table, sample_time - 1s},
           TableRequest{sample_time, table, {{0, {0}}, {1, {}}}},
           PeerPacket{{1, 2, 3}},
           DetectorTimeReply{{Role::substation, 0}, {sample_time.time_since_epoch(), sample_time}},

@@ -1,0 +1,33 @@
+#pragma once
+
+// A detector's side of scheme/protocol/lease.hpp.
+
+#include "scheme/protocol/messages.hpp"
+
+namespace ras {
+
+class LeaseHolder {
+ public:
+  explicit LeaseHolder(std::uint32_t detector_index) : detector_index_(detector_index) {}
+
+  /// started_at is when this run of the detector began. Returns whether the lease has replaced
+  /// the previous one.
+  bool add_lease(const Lease& lease, TimePoint started_at, TimePoint now);
+  /// For Heartbeat::acknowledged_lease.
+  std::optional<LeaseId> find_lease_id() const {
+    return lease_.id != LeaseId{} ? std::optional(lease_.id) : std::nullopt;
+  }
+
+  /// Whether the lease shows that no version after this one was active at the time.
+  bool is_latest_version(Version version, TimePoint time) const;
+  /// Shortens the full hold of event, which names a version, as far as the lease allows. Returns
+  /// its EventRecord::candidate_mask.
+  std::uint16_t shorten_hold(EventRecord& event, TimePoint sent_at) const;
+
+ private:
+  std::uint32_t detector_index_;
+  Lease lease_;
+  TimePoint received_at_{};
+};
+
+}  // namespace ras

@@ -1,0 +1,108 @@
+#include "field/substation/early_targets.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "scheme/protocol/lease.hpp"
+
+namespace ras {
+namespace {
+
+template <typename Id>
+void keep_listed_ids(const std::vector<Id>& listed, std::vector<Id>& ids) {
+  std::erase_if(ids, [&](Id id) { return !std::ranges::binary_search(listed, id); });
+}
+
+}  // namespace
+
+EarlyTargets::EarlyTargets(std::span<const FeederId> own_feeders, std::span<const UnitId> own_units)
+    : own_feeders_(own_feeders), own_units_(own_units) {
+  possible_tables_.reserve(Lease::max_version_count);
+  feeders_.reserve(own_feeders.size());
+  units_.reserve(own_units.size());
+}
+
+bool EarlyTargets::add_table(const TableId& id, const TableStore& tables) {
+  const CachedTable* const table = tables.find(id);
+  if (std::ranges::count(possible_tables_, table) > 0) {
+    return true;
+  }
+  if (table == nullptr || possible_tables_.size() == Lease::max_version_count) {
+    return false;
+  }
+  possible_tables_.push_back(table);
+  return true;
+}
+
+// A report that names the table can precede the held events, or replace one of them. The released
+// events then decide whether that table or one of theirs is used, and theirs can expire meanwhile.
+bool EarlyTargets::add_named_table(const EventLog& log, const EventRecord& first_held,
+                                   const TableId& named, const TableStore& tables) {
+  for (const Duration lead : {Duration{}, timing::arrival_bound}) {
+    const TableId chosen = log.choose_table(
+        {.id = first_held.id, .detected_at = first_held.detected_at - lead, .table = named});
+    if (chosen.version != default_version && !add_table(chosen, tables)) {
+      return false;
+    }
+  }
+  return add_table(named, tables);
+}
+
+bool EarlyTargets::list_possible_tables(const EventLog& log,
+                                        std::span<const EventRecord> held_events,
+                                        const TableStore& tables) {
+  for (const EventRecord& event : held_events) {
+    // A report with no hold has one candidate.
+    const std::uint16_t mask =
+        event.hold > Duration{} ? event.candidate_mask : std::uint16_t{1} << named_candidate_bit;
+    std::uint16_t found_mask = 0;
+    for (const TableId& id : std::views::keys(tables.get_tables())) {
+      const std::uint16_t bit = get_candidate_bit(event.table.version, id.version) & mask;
+      if (bit != 0 && !add_named_table(log, held_events.front(), id, tables)) {
+        return false;
+      }
+      found_mask |= bit;
+    }
+    if (mask == 0 || found_mask != mask) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool EarlyTargets::keep_common_targets(const EventLog& log, const EventRecord& event,
+                                       const CachedTable& table, const TableStore& tables,
+                                       TargetSelector& selector) {
+  const EventPrefix prefix{table.id,
+                           {log.find_events_since(table.id.snapshot_time).data(), &event + 1}};
+  const TableFinder find_table = tables.make_table_finder();
+  if (!feeders_.empty()) {
+    keep_listed_ids(selector.select_targets(log, prefix, *table.content, find_table), feeders_);
+  }
+  if (!units_.empty()) {
+    keep_listed_ids(selector.select_unit_targets(log, prefix, *table.content, find_table), units_);
+  }
+  return !(feeders_.empty() && units_.empty()) &&
+         !selector.is_relief_in_doubt(table.content->common, prefix.events);
+}
+
+void EarlyTargets::select_targets(const EventLog& log, const EventPrefix& prefix,
+                                  std::span<const EventRecord> held_events,
+                                  const TableStore& tables, TargetSelector& selector) {
+  feeders_.assign(own_feeders_.begin(), own_feeders_.end());
+  units_.assign(own_units_.begin(), own_units_.end());
+  possible_tables_.clear();
+  const EventRecord& event = prefix.events.back();
+  const auto leaves_targets = [&](const CachedTable* table) {
+    return !is_covered(table->id, held_events.front()) &&
+           keep_common_targets(log, event, *table, tables, selector);
+  };
+  if (event.id.is_test || !add_table(prefix.table, tables) ||
+      !list_possible_tables(log, held_events, tables) ||
+      !std::ranges::all_of(possible_tables_, leaves_targets)) {
+    feeders_.clear();
+    units_.clear();
+  }
+}
+
+}  // namespace ras

@@ -28,6 +28,7 @@ TIME_DEPENDENT_RULES = {
     *("P8 overload alarm", "P9 withheld relief", "expect limit", "run complete"),
     # A stalled plant opens its breakers late, so the loop measures the same deficit again.
     "P8 frequency loop bound",
+    *("P2 unit deadline", "P5 generation total"),
 }
 
 SMALL_GRID = {"substations": 60, "zones": 6, "feeders": 300, "contingencies": 20}

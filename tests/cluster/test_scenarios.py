@@ -31,6 +31,13 @@ def check_makeup(records):
     assert records.find_trips(cause="makeup")
 
 
+def check_unit_replacement(records):
+    table_trip = records.find_records("actuators")[0]
+    assert (table_trip["cause"], table_trip["operated"]) == ("table", False)
+    (replacement,) = records.find_records("actuators", cause="makeup", operated=True)
+    assert replacement["time_us"] - table_trip["time_us"] <= 3_000_000
+
+
 def check_no_makeup(records):
     assert records.find_trips(cause="table")
     assert not records.find_trips(cause="makeup")
@@ -214,6 +221,7 @@ OUTCOME_CHECKS = {
     "overlap/gain_change": check_gain_change,
     "telemetry/corrupt_values": check_telemetry_alarms,
     "telemetry/fast_drift": check_drift_is_measured,
+    "units/jammed_unit": check_unit_replacement,
 }
 NAMES = sorted(f"{path.parent.name}/{path.stem}" for path in SCENARIO_DIRECTORY.glob("*/*.toml"))
 
@@ -233,7 +241,12 @@ def check_scenario(name, records):
             checks[name](records)
 
 
-@pytest.mark.parametrize("name", NAMES)
+def needs_processes(name):
+    """Two scenarios cover all that only real processes add to unit trips."""
+    return not name.startswith("units/") or name in ("units/jammed_unit", "units/leader_killed")
+
+
+@pytest.mark.parametrize("name", filter(needs_processes, NAMES))
 def test_scenario(name, tmp_path):
     records = run_small_scenario(tmp_path, load_scenario(name), SAFETY_CHECKS.get(name))
     check_scenario(name, records)

@@ -1,0 +1,81 @@
+// Unit trips by the whole scheme. scenarios/units has the cases that need only an [expect] table.
+
+#include <gmock/gmock.h>
+
+#include "sim/deterministic/scenario_generator.hpp"
+#include "sim/deterministic/simulation.hpp"
+
+namespace ras::sim::deterministic {
+namespace {
+
+using testing::IsEmpty;
+
+/// On a grid of 1,000 MW, lines 10 to 12 each trip a unit of 20 MW, lines 15 to 17 one of 50 MW,
+/// and lines 18 to 20 one of 15 MW. Contingencies 13 and 14 monitor two of the first plant's units.
+SimulatedRun simulate_plants(std::string_view scenario, double cap_mw = 3000) {
+  return simulate_scenario(parse_scenario(fmt::format(R"(
+grid = {{substations = 20, zones = 2, feeders = 100, contingencies = 10, export_plants = 3, trippable_units = "all", max_generation_trip_mw = {}}}
+system = {{controllers = 3, telemetry_per_s = 1000}}
+{})",
+                                                      cap_mw, scenario)));
+}
+
+TEST(UnitScheme, FalseEventKeepsTheFrequencyWithinItsLimits) {
+  const SimulatedRun run = simulate_plants(R"(
+      duration_s = 30
+      step = [{at_s = 4, action = "fail_relay", contingencies = [15], relay = 0, kind = "false_trip"},
+              {at_s = 4, action = "fail_relay", contingencies = [15], relay = 1, kind = "false_trip"}])");
+  const audit::PhysicalOutcome& outcome = run.findings.physical_outcome;
+  EXPECT_EQ(outcome.unit_trip_count, 1);
+  EXPECT_TRUE(outcome.is_secure()) << audit::format_outcome(outcome);
+  EXPECT_THAT(outcome.shed_mw, testing::ElementsAre(testing::Key("table")));
+}
+
+// In some of the seeds, the second plant hears its own line before the earlier one.
+TEST(UnitScheme, SimultaneousLinesStayWithinTheCapInAnyOrderOfArrival) {
+  for (int seed = 1; seed <= 6; ++seed) {
+    const SimulatedRun run = simulate_plants(fmt::format(R"(
+        duration_s = 7
+        seed = {}
+        step = [{{at_s = 5, action = "trip", contingencies = [10, 15], offsets_ms = [0, 15]}}])",
+                                                         seed),
+                                             60);
+    EXPECT_THAT(run.findings.violations, IsEmpty()) << "seed " << seed;
+    EXPECT_EQ(run.findings.physical_outcome.unit_trip_count, 1) << "seed " << seed;
+  }
+}
+
+// The snapshot at 4.6 s is between the line's event and its unit's report.
+TEST(UnitScheme, TableThatCoversOnlyTheLineDoesNotShedForItsUnit) {
+  SimulatedRun run = simulate_plants(R"(
+      duration_s = 10
+      step = [{at_s = 4.57, action = "trip", contingencies = [10]},
+              {at_s = 6.3, action = "trip", contingencies = [18]}])");
+  EXPECT_THAT(run.findings.violations, IsEmpty());
+  const nlohmann::json& episode = run.records["episodes"].back();
+  EXPECT_EQ(episode.at("event_commanded_by"), nlohmann::json({"10-1", nullptr}));
+  EXPECT_EQ(run.findings.physical_outcome.unit_trip_count, 2);
+}
+
+TEST(UnitScheme, PlantThatIsNotHeardIsNotReliedOn) {
+  SimulatedRun run = simulate_plants(R"(
+      duration_s = 12
+      step = [{at_s = 1, action = "partition", nodes = "substation:21", from = "controllers"},
+              {at_s = 8, action = "trip", contingencies = [15]}])");
+  EXPECT_THAT(run.findings.violations, IsEmpty());
+  EXPECT_THAT(run.records["actuators"], IsEmpty());
+  EXPECT_EQ(run.findings.rules["P8 secure grid"].excused["the table had alarmed the case"], 1);
+}
+
+TEST(UnitScheme, RandomScenariosKeepThePromisesForUnits) {
+  std::size_t trip_count = 0;
+  for (std::uint64_t seed = 1; seed <= 2; ++seed) {
+    const SimulatedRun run = simulate_scenario(parse_scenario(generate_scenario(seed, FaultMix::units)));
+    EXPECT_THAT(run.findings.violations, testing::Each(testing::Not(testing::HasSubstr("unit"))));
+    trip_count += run.findings.physical_outcome.unit_trip_count;
+  }
+  EXPECT_GE(trip_count, 10);
+}
+
+}  // namespace
+}  // namespace ras::sim::deterministic

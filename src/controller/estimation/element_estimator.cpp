@@ -55,9 +55,16 @@ bool ElementEstimator::has_returned(const EventRecord& event) const {
   if (get_step_kind(event) == StepKind::partial_loss) {
     return false;
   }
+  // A line's scale is its rating, or with none the whole load, and can far exceed what it carries.
+  constexpr float min_scale_mw = 10;
+  const float max_scale_mw =
+      event.power_kw && !is_supply(event.id.contingency)
+          ? std::max(min_scale_mw, std::abs(static_cast<float>(*event.power_kw)) / 1000)
+          : HUGE_VALF;
   const auto shows_return = [&](const PointRecord* bay) {
     const bool has_reclosed = bay->reclosed_at > event.detected_at + timing::event_life;
-    if (std::abs(bay->value) > EstimatorParameters::max_idle_share * bay->scale) {
+    if (std::abs(bay->value) >
+        EstimatorParameters::max_idle_share * std::min(bay->scale, max_scale_mw)) {
       // The value is 0 while the breaker is open, so this one is from after its reclose.
       return has_reclosed || bay->value_at > event.detected_at + timing::loss_window ||
              bay->opened_at >= event.detected_at;

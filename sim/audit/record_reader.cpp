@@ -32,6 +32,8 @@ class RecordReader {
     read_kind("run", &RecordReader::add_description);
     read_kind("steps", &RecordReader::add_step);
     read_kind("detections", &RecordReader::add_loss);
+    source("actuators",
+           [&](const json& record) { list_unloaded_lines(record, run_.grid, openings_); });
     index_losses();
     read_kind("paths", &RecordReader::add_path);
     read_kind("drops", &RecordReader::add_drops);

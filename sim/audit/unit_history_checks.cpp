@@ -58,7 +58,15 @@ void check_commanded_loss(const Audit& audit, const Loss& loss) {
         return shed.table != nullptr && before.contains(shed.loss->time) &&
                std::ranges::any_of(compute_unit_entry(*shed.table, shed.open_losses), is_own_unit);
       });
-  audit.findings.check("P7 true cause", is_counted,
+  // A detector that lacks an event can take the cap to admit units that it withholds.
+  const Verdict verdict(is_counted, [&] {
+    Excuse excuse = nullptr;
+    for (const NodeId detector : loss.detectors) {
+      excuse = choose_excuse(excuse, find_missed_loss(run, audit.sheds[loss.index], detector));
+    }
+    return excuse;
+  });
+  audit.findings.check("P7 true cause", verdict,
                        "the history has the loss {} as commanded, but nothing selected its unit",
                        loss.name);
 }

@@ -57,6 +57,29 @@ void list_separations(const GridModel& grid, const std::vector<Loss>& losses,
   }
 }
 
+void list_unloaded_lines(const nlohmann::json& command, const GridModel& grid,
+                         std::vector<Opening>& openings) {
+  if (command.at("operated") != true) {
+    return;
+  }
+  const BusIndex bus =
+      grid.generators[read_index(command.at("actuator"), "actuator", grid.generators.size())].bus;
+  const TimePoint time = read_time(command);
+  for (ContingencyId id = 0; id < grid.contingencies.size(); ++id) {
+    const auto is_listed = [&](const Opening& opening) {
+      return opening.loss.contingency == id && std::chrono::abs(opening.loss.time - time) <= 1s;
+    };
+    Topology topology(grid);
+    topology.set_in_service(grid.contingencies[id], false);
+    if (grid.contingencies[id].kind == ContingencyKind::line &&
+        std::ranges::none_of(openings, is_listed) &&
+        find_islands(grid, topology.branches).bus_islands[bus] != 0) {
+      Opening& opening = openings.emplace_back(Opening{make_opening(grid, id, time), true});
+      opening.loss.history_step.is_commanded = true;
+    }
+  }
+}
+
 void list_openings(const nlohmann::json& step, const GridModel& grid,
                    std::vector<Opening>& openings) {
   if (step.at("action") != "trip") {

@@ -26,4 +26,9 @@ bool is_separated_by(const GridModel& grid, ContingencyId id, ContingencyId line
 void list_separations(const GridModel& grid, const std::vector<Loss>& losses,
                       std::vector<Opening>& openings);
 
+/// Appends an opening for each radial line in front of the unit that a line of actuators.jsonl has
+/// opened. The line loses power with its breakers closed.
+void list_unloaded_lines(const nlohmann::json& command, const GridModel& grid,
+                         std::vector<Opening>& openings);
+
 }  // namespace ras::sim::audit

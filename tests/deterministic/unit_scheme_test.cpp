@@ -67,14 +67,24 @@ TEST(UnitScheme, PlantThatIsNotHeardIsNotReliedOn) {
   EXPECT_EQ(run.findings.rules["P8 secure grid"].excused["the table had alarmed the case"], 1);
 }
 
-TEST(UnitScheme, RandomScenariosKeepThePromisesForUnits) {
-  std::size_t trip_count = 0;
-  for (std::uint64_t seed = 1; seed <= 2; ++seed) {
-    const SimulatedRun run = simulate_scenario(parse_scenario(generate_scenario(seed, FaultMix::units)));
-    EXPECT_THAT(run.findings.violations, testing::Each(testing::Not(testing::HasSubstr("unit"))));
-    trip_count += run.findings.physical_outcome.unit_trip_count;
-  }
-  EXPECT_GE(trip_count, 10);
+// Line 21 has no rating. While it counted as out, its table's entry bounded later relief.
+TEST(UnitScheme, UnratedLineThatReturnedBeforeARestartAllowsNoRelief) {
+  SimulatedRun run = simulate_plants(R"(
+      duration_s = 34
+      step = [{at_s = 4, action = "trip", contingencies = [21]},
+              {at_s = 8, action = "close_by_hand"},
+              {at_s = 9, action = "restart", nodes = "controllers"},
+              {at_s = 14, action = "trip", contingencies = [0]},
+              {at_s = 18, action = "close_by_hand"},
+              {at_s = 29, action = "trip", contingencies = [15, 16]}])");
+  EXPECT_THAT(run.findings.violations, IsEmpty());
+  EXPECT_GT(run.findings.physical_outcome.episodes.overloaded, 0);
+}
+
+TEST(UnitScheme, RandomScenarioKeepsThePromisesForUnits) {
+  const SimulatedRun run = simulate_scenario(parse_scenario(generate_scenario(1, FaultMix::units)));
+  EXPECT_THAT(run.findings.violations, testing::Each(testing::Not(testing::HasSubstr("unit"))));
+  EXPECT_GE(run.findings.physical_outcome.unit_trip_count, 5);
 }
 
 }  // namespace

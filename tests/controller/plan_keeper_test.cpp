@@ -75,6 +75,20 @@ TEST_F(PlanKeeperTest, SearchesAgainAfterAChangeAndOnceAMinute) {
   EXPECT_EQ(compute_next().size(), 1);
 }
 
+TEST_F(PlanKeeperTest, SearchesAgainOnceAPlantIsMeasuredAgain) {
+  const auto set_trusted = [&](bool is_trusted) {
+    for (const TrippableUnit& unit : model.trippable_units) {
+      snapshot.generators[get_generator_index(unit.generator)].is_trusted = is_trusted;
+    }
+  };
+  set_trusted(false);
+  finish_searches(compute_next());
+  set_trusted(true);
+  finish_searches(compute_next());
+  compute_next();
+  EXPECT_GT(details.contingencies[line].unit_mw, 0);
+}
+
 TEST_F(PlanKeeperTest, SearchesForTheTriplesThatATableDefers) {
   model.trippable_units.clear();
   max_triple_work_count = 0;

@@ -3,17 +3,37 @@
 #include <algorithm>
 
 namespace ras {
+namespace {
 
-bool is_unit_available(const GridModel& model, const GridSnapshot& snapshot,
-                       const Settings& settings, const PowerFlow& power_flow, UnitId id) {
+bool is_unit_usable(const GridModel& model, const GridSnapshot& snapshot, const Settings& settings,
+                    UnitId id) {
   const PointState& state = snapshot.generators[get_generator_index(id)];
   const BusIndex bus = model.generators[get_generator_index(id)].bus;
   return state.is_closed && state.is_trusted && state.is_sheddable && !state.is_bay_silent &&
          !state.has_failed_breaker && state.mw >= min_unit_output_mw &&
          snapshot.substations[model.buses[bus].substation] == SubstationHealth::healthy &&
          !model.substations[model.buses[bus].substation].is_ems_only &&
-         !std::ranges::binary_search(settings.inhibited_units, id) &&
-         power_flow.get_island(bus) == 0;
+         !std::ranges::binary_search(settings.inhibited_units, id);
+}
+
+}  // namespace
+
+bool is_unit_available(const GridModel& model, const GridSnapshot& snapshot,
+                       const Settings& settings, const PowerFlow& power_flow, UnitId id) {
+  return is_unit_usable(model, snapshot, settings, id) &&
+         power_flow.get_island(model.generators[get_generator_index(id)].bus) == 0;
+}
+
+UnitSet list_usable_units(const GridModel& model, const GridSnapshot& snapshot,
+                          const Settings& settings) {
+  UnitSet units;
+  for (const TrippableUnit& unit : model.trippable_units) {
+    if (is_unit_usable(model, snapshot, settings, unit.generator)) {
+      units.push_back(unit.generator);
+    }
+  }
+  std::ranges::sort(units);
+  return units;
 }
 
 double compute_free_cap_mw(const GridModel& model, const GridSnapshot& snapshot) {

@@ -2,6 +2,7 @@
 
 #include "arming/ac/ac_check.hpp"
 #include "arming/table_plan.hpp"
+#include "arming/units/unit_availability.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
@@ -73,6 +74,7 @@ std::vector<Computation> PlanKeeper::handle_table(const ComputationResult& resul
       !is_steady_state(*plans_.plan, *result.details)) {
     unit_search_.is_outdated = triple_search_.is_outdated = true;
   }
+  unit_search_.is_outdated |= has_more_units(inputs, plan.settings);
   plans_.plan = result.table_plan;
   plan_time_ = inputs.snapshot->time;
   if (plan.triples) {
@@ -89,6 +91,14 @@ std::vector<Computation> PlanKeeper::handle_table(const ComputationResult& resul
     searches.push_back(make_triple_search(inputs, *result.details));
   }
   return searches;
+}
+
+bool PlanKeeper::has_more_units(const TableInputs& inputs, const Settings& settings) {
+  const UnitSet earlier_units =
+      std::exchange(usable_units_, list_usable_units(inputs.model, *inputs.snapshot, settings));
+  const double earlier_cap_mw =
+      std::exchange(free_cap_mw_, compute_free_cap_mw(inputs.model, *inputs.snapshot));
+  return free_cap_mw_ > earlier_cap_mw || !std::ranges::includes(earlier_units, usable_units_);
 }
 
 Computation PlanKeeper::make_unit_search(const TableInputs& inputs) const {

@@ -59,7 +59,7 @@ void list_separations(const GridModel& grid, const std::vector<Loss>& losses,
 
 void list_unloaded_lines(const nlohmann::json& command, const GridModel& grid,
                          std::vector<Opening>& openings) {
-  if (command.at("operated") != true) {
+  if (command.at("operated") != true || command.value("test", false)) {
     return;
   }
   const BusIndex bus =

@@ -16,6 +16,9 @@ constexpr double circuit_rating_share = 0.42;
 /// 1,000 MW the second is beyond half of the headroom, so its lines shed feeders too.
 constexpr std::array unit_shares = {0.02, 0.05, 0.015};
 
+/// Their mean is 1.
+constexpr std::array<double, GeneratedPlant::unit_count> output_factors = {0.95, 0.97, 1.03, 1.05};
+
 /// Moves the first two units to a new bus, behind an unrated line, and monitors that line.
 void add_radial_line(const GeneratedPlant& plant, GridModel& model) {
   const auto far_bus = static_cast<BusIndex>(model.buses.size());
@@ -65,6 +68,11 @@ void add_export_plants(std::uint32_t count, double load_mw, GridModel& model) {
     const std::size_t kind = index % unit_shares.size();
     const GeneratedPlant plant = add_export_plant(large_units[index % large_units.size()].bus,
                                                   unit_shares.at(kind) * load_mw, model);
+    // The first unit is the cheapest whatever the meters' errors, and the second can replace it.
+    for (std::size_t position = 0; position < plant.units.size(); ++position) {
+      model.generators[get_generator_index(plant.units[position])].output_mw *=
+          output_factors.at(position);
+    }
     for (const std::uint32_t circuit : plant.circuits) {
       add_contingency(model, ContingencyKind::line, circuit);
     }

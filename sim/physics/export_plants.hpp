@@ -20,7 +20,7 @@ GeneratedPlant add_export_plant(BusIndex bus, double unit_mw, GridModel& model);
 
 /// Adds plants to a generated grid, each with the contingencies of its circuits. Of every three,
 /// the first monitors two of its units, the second none, and the third has two behind a radial
-/// line.
+/// line. A plant's outputs differ by up to 10%.
 void add_export_plants(std::uint32_t count, double load_mw, GridModel& model);
 
 }  // namespace ras::sim

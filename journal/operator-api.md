@@ -60,6 +60,31 @@ Six tabs froze the console, since each stream held one of the browser's six conn
 The console only used the stream as a cue to read again, so it now polls the status twice a second. A cookie does not follow a failover to another host
 name, and `SameSite=Strict` forbids setting it there in advance, so the console carries a five-minute ticket in the URL's fragment.
 
+## A flood of reads
+
+With 512 readers a manual shed took 6.4 s. All threads shared one semaphore, and a command queued on it again after each wait for its socket or its commit: for
+the handshake, the header, the body and the answer.
+
+| option | finding |
+| --- | --- |
+| One semaphore with priorities | A connection's class is unknown until its header is read, so handshakes need the second priority. Clients that retry at once would then starve every read. Not built. |
+| Refuse at once beyond a queue length | The same clients would spin on refusals, and 50 consoles that wake for one version would be refused. Not built. |
+| Refuse after a wait alone | A stall of the host would refuse a single reader. Not built. |
+| **Three quotas, and a refusal after 250 ms among more than 32 waiting reads** | Kept. Connections have an eighth of the cores, reads a quarter and commands one. |
+
+A grid model is parsed on the reads' quota, since that can take seconds. The five reads that an operator needs for a command wait, but are never refused.
+
+`api-benchmark` times a manual shed on a new connection, without its commit, five times in each case. One run of each build on an idle 32-core host, in ms:
+
+| 512 readers of | before: median, worst | after | reads served a second, before; after |
+| --- | --- | --- | --- |
+| `/events` | 3,049, 4,297 | 14, 19 | 323; 325 |
+| The same, each on a new connection | 1,717, 2,330 | 287, 522 | 273; 329 |
+| `/status` | 43, 70 | **67, 127** | 11,679; 15,640 |
+
+The last row is worse: a cheap read is mostly its header, and connections now have half as many cores. The second is the command's handshake queueing behind
+the readers', which no quota can tell apart. A second port for commands would, and was not built.
+
 ## Concurrent edits
 
 The first client was written for a bare patch with no revision. The server could apply that atomically, but two engineers who edit the same gain would

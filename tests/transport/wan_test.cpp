@@ -47,10 +47,11 @@ TEST(WanConfig, ConsecutivePeersShareARange) {
   add_peer(config, {Role::substation, 1}, make_endpoints(2));
   add_peer(config, {Role::substation, 2}, make_endpoints(9));
   EXPECT_EQ(config.peers.size(), 2);
-  EXPECT_EQ(find_peer(config, {Role::substation, 1}), make_endpoints(2));
-  EXPECT_EQ(find_peer(config, {Role::substation, 2}), make_endpoints(9));
-  EXPECT_EQ(find_peer(config, {Role::substation, 3}), std::nullopt);
-  EXPECT_EQ(find_peer(config, {Role::detector, 0}), std::nullopt);
+  const PeerIndex peers(config);
+  EXPECT_EQ(peers.find_peer({Role::substation, 1}), make_endpoints(2));
+  EXPECT_EQ(peers.find_peer({Role::substation, 2}), make_endpoints(9));
+  EXPECT_EQ(peers.find_peer({Role::substation, 3}), std::nullopt);
+  EXPECT_EQ(peers.find_peer({Role::detector, 0}), std::nullopt);
 }
 
 TEST(WanConfig, UnicastExpandsAGroupToItsOtherMembers) {

@@ -77,6 +77,7 @@ Wan::Wan(NodeId self, WanConfig config, std::initializer_list<TrafficClass> rece
 
 void Wan::replace_routes(WanConfig config) {
   config_ = std::move(config);
+  peers_ = PeerIndex(config_);
   group_routes_ = resolve_groups(config_, self_);
 }
 
@@ -138,7 +139,7 @@ void Wan::send_segments(TrafficClass traffic_class, const Destination& destinati
                         ByteView datagrams, std::uint16_t segment_size) {
   segment_size = segment_size < datagrams.size() ? segment_size : 0;
   if (destination.kind == Destination::Kind::node) {
-    if (const auto endpoints = find_peer(config_, destination.node)) {
+    if (const auto endpoints = peers_.find_peer(destination.node)) {
       return send_to_all(traffic_class, {&*endpoints, 1}, planes, datagrams, segment_size);
     }
   } else if (const auto routes = group_routes_.find(destination); routes != group_routes_.end()) {
@@ -172,7 +173,7 @@ void Wan::send_to_nodes(TrafficClass traffic_class, std::size_t plane,
   std::array<OutgoingDatagram, send_batch_size> batch;
   std::size_t count = 0;
   for (const auto& [node, datagram] : datagrams) {
-    if (const auto endpoints = find_peer(config_, node)) {
+    if (const auto endpoints = peers_.find_peer(node)) {
       batch[count++] = {add_port_offset((*endpoints)[plane], traffic_class), datagram};
     } else {
       ++send_failure_count_;

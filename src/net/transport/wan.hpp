@@ -87,6 +87,7 @@ class Wan {
 
   NodeId self_;
   WanConfig config_;
+  PeerIndex peers_{config_};
   std::map<Destination, std::vector<PlaneEndpoints>> group_routes_;
   std::array<std::array<Channel, plane_count>, traffic_class_count> channels_;
   /// Reports changes of the host's addresses. Open only with IP multicast.

@@ -25,14 +25,20 @@ void add_peer(WanConfig& config, NodeId node, const PlaneEndpoints& endpoints) {
   config.peers.push_back({node, 1, endpoints});
 }
 
-std::optional<PlaneEndpoints> find_peer(const WanConfig& config, NodeId node) {
+PeerIndex::PeerIndex(const WanConfig& config) {
   for (const PeerRange& range : config.peers) {
-    if (node.role == range.first.role && node.index >= range.first.index &&
-        node.index - range.first.index < range.count) {
-      return get_endpoints(range, node.index - range.first.index);
+    auto& endpoints = endpoints_.at(static_cast<std::size_t>(range.first.role));
+    endpoints.resize(std::max<std::size_t>(endpoints.size(), range.first.index + range.count));
+    for (std::uint32_t offset = 0; offset < range.count; ++offset) {
+      std::optional<PlaneEndpoints>& own = endpoints[range.first.index + offset];
+      own = own.value_or(get_endpoints(range, offset));
     }
   }
-  return std::nullopt;
+}
+
+std::optional<PlaneEndpoints> PeerIndex::find_peer(NodeId node) const {
+  const auto& endpoints = endpoints_.at(static_cast<std::size_t>(node.role));
+  return node.index < endpoints.size() ? endpoints[node.index] : std::nullopt;
 }
 
 std::uint32_t count_peers(const WanConfig& config, Role role) {

@@ -61,7 +61,18 @@ struct WanConfig {
 /// Appends a peer, extending the last range if the node and its endpoints continue it.
 void add_peer(WanConfig& config, NodeId node, const PlaneEndpoints& endpoints);
 
-std::optional<PlaneEndpoints> find_peer(const WanConfig& config, NodeId node);
+/// WanConfig::peers by node. Scattered addresses give a range for each node, and a search of those
+/// for each copy of an event would take quadratic time.
+class PeerIndex {
+ public:
+  explicit PeerIndex(const WanConfig& config);
+
+  std::optional<PlaneEndpoints> find_peer(NodeId node) const;
+
+ private:
+  /// By Role, then by the node's index.
+  std::array<std::vector<std::optional<PlaneEndpoints>>, 3> endpoints_;
+};
 
 /// One more than the highest index of the role in peers.
 std::uint32_t count_peers(const WanConfig& config, Role role);

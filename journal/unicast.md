@@ -37,8 +37,60 @@ On 80 ms paths unicast is now faster than multicast on one host, 85 against 87 t
 with a deadline are woken first. The same order, applied at the receiver, is in
 [signatures.md](signatures.md).
 
-Not built: far nodes first, since a detector does not know its paths' delays; and segmented sends, which
-cannot have several destinations.
+Not built: segmented sends, which cannot have several destinations.
+
+## Farthest first, and a shorter notice
+
+That order left no margin at rated size, and individual keys had since made a notice with two earlier events 304 bytes. `unicast-benchmark` runs the scheduler of one site on the
+emulator's delays. It needs 39% of the substations, as the three largest events do. Each cell is the last first copy to those, in ms, and the number that no copy is expected to reach in time at 1% loss, over ten seeds.
+
+| substations; delays; Mbit/s | neither | farthest first | path keys | both |
+| --- | --- | --- | --- | --- |
+| 1,200; 5 to 80 ms; 10 | 98.6; 0.077 | 83.7; 0.00003 | 91.5; 0.004 | 81.2; under 0.00001 |
+| 2,400; the same | 121.8; 59 | 85.4; 0.023 | 107.4; 5.8 | 84.2; 0.0003 |
+| 7,500; 5 to 80 ms; 100 | 92.4; 0.006 | 81.1; under 0.00001 | 88.6; 0.00001 | 79.8; under 0.00001 |
+| 1,200; 80 ms; 10 | 102.7; 105 | the same | 95.8; 2.4 | the same |
+
+### The order
+
+A copy's priority is 10 ms for each rank, less its path's delay. A first model compared these at rated size, with 116 bytes:
+
+| order | last first copy, ms | expected late |
+| --- | --- | --- |
+| By rank alone | 97.2 | 0.053 |
+| **Farthest first alone** | 88.2 | **0.060** |
+| That, and a copy that cannot be in time moves back | 81.5 | under 0.00001 |
+| That, and the better plane's copy first | 75.6 | under 0.00001 |
+
+**Wrong guess: the order is the gain.** By itself it fills the link with far copies that are already too late, and loses as many trips as before. The gain is in not sending those.
+The better plane gains nothing where both planes are alike, so it was left out.
+
+**Wrong guess: a late copy can go last.** Eight ranks back, it waited behind every repeat: at 1,600 substations on 80 ms paths, the last trip took 168 ms, against 110 with no such rule. Five ranks give 101.
+
+Ranking the other substations two steps earlier reaches nearly all of them in time, 0.1 late in place of 1.4. But at 2,400 substations it makes 0.35 of the needed ones late in place of 0.0003, so they stay behind.
+An optimal schedule for equal jobs with deadlines was not built: it sends each copy at its last moment, and leaves no slack for a stall.
+
+### The delays
+
+The emulator's paths are independent in each direction, so only an echo can tell a detector its delay. Probing every path once a minute was quadratic already: 17,500 probes a second at rated
+size, and 410,000 at 7,900 substations. A detector now sends at most 40 a second, so a failed path shows after 23 minutes at that size, in place of 3.5. Probes by zone would keep that time, but
+miss a fault of one path.
+
+With every probe timed, the detectors of a rated run took 5.5 cores. Most have a few targets, and gain little. Timing one probe in four, after one fast sweep at sites with large entries, gave 3.9; the emulator changed
+between those runs. A rerouted path keeps its old delay for up to four sweeps. That misplaces one of a substation's four copies.
+
+### The notice
+
+| option | bytes with IP and UDP headers | finding |
+| --- | --- | --- |
+| Signed | 144 | |
+| A packed body | about 134 | A second encoding for 7%. |
+| No earlier events in the first round | 144 in place of up to 332 | Not built: a substation that had missed one could choose another version. |
+| A MAC with provisioned keys | 96 | Each detector needs a key file of its own, and each rotation a key for each pair. |
+| **A MAC with a key from X25519** | 96 | Nothing to provision. A derivation costs about two signature checks. |
+
+A detector derives a key when the substation's echo arrives. That spreads the cost, and shows that the substation reads the format. The substation derives it at the first notice,
+in place of the signature check, and keeps the latest 16. A tag of 64 bits would save 8% more, which is not worth it on a message that opens breakers.
 
 ## The runs of release 0.1.0
 

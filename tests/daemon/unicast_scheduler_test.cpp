@@ -212,5 +212,18 @@ TEST(KnownBug, EachUnicastPathReachesEveryTargetInTime) {
   EXPECT_KNOWN_BUG(collect_nodes(copies).size() == target_count);
 }
 
+// A hold ends once every earlier report should have arrived. With the other three links each taking
+// a quarter, this one must have reached 25 substations by then, over paths of 60 ms.
+TEST(KnownBug, EverySubstationHearsAUnicastEventWithinTheLongestHold) {
+  Sender sender(0);
+  sender.paths.assign(substation_count, {{60ms}});
+  sender.add_round(0, true);
+  const auto count = std::ranges::count_if(sender.send_copies(0), [](const SentCopy& copy) {
+    return copy.node.role == Role::substation && copy.node.index % 4 == 0 &&
+           copy.time + 60ms <= start + timing::arrival_bound;
+  });
+  EXPECT_KNOWN_BUG(count == substation_count / 4);
+}
+
 }  // namespace
 }  // namespace ras

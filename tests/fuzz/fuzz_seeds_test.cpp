@@ -29,7 +29,8 @@ TEST(FuzzTargets, AcceptEachSeedAndSurviveItsTruncations) {
 
 TEST(FuzzTargets, HaveASeedOfEachMessageType) {
   // The targets make their fragments from the sample table.
-  std::set<std::size_t> types = {Message(TableFragment{}).index()};
+  std::set<std::size_t> types = {Message(TableFragment{}).index(),
+                                 Message(FragmentRelay{}).index()};
   for (const Message& message : make_sample_messages()) {
     types.insert(message.index());
   }

@@ -81,6 +81,21 @@ TEST(UnitScheme, UnratedLineThatReturnedBeforeARestartAllowsNoRelief) {
   EXPECT_GT(run.findings.physical_outcome.episodes.overloaded, 0);
 }
 
+// After the restart, no telemetry shows that line 21 has long returned.
+TEST(UnitScheme, LineThatReturnedAndIsSilentAfterARestartAllowsNoRelief) {
+  SimulatedRun run = simulate_plants(R"(
+      duration_s = 34
+      step = [{at_s = 4, action = "trip", contingencies = [21]},
+              {at_s = 8, action = "close_by_hand"},
+              {at_s = 14, action = "trip", contingencies = [0]},
+              {at_s = 18, action = "close_by_hand"},
+              {at_s = 28.9, action = "kill", nodes = "substation:22"},
+              {at_s = 28.9, action = "restart", nodes = "controllers"},
+              {at_s = 29, action = "trip", contingencies = [15, 16]}])");
+  EXPECT_THAT(run.findings.violations, IsEmpty());
+  EXPECT_GT(run.findings.physical_outcome.episodes.overloaded, 0);
+}
+
 TEST(UnitScheme, RandomScenarioKeepsThePromisesForUnits) {
   const SimulatedRun run = simulate_scenario(parse_scenario(generate_scenario(1, FaultMix::units)));
   EXPECT_THAT(run.findings.violations, testing::Each(testing::Not(testing::HasSubstr("unit"))));

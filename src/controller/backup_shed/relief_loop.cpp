@@ -161,6 +161,25 @@ ReliefAllowance compute_allowance(const ControllerContext& context, const Stored
   return allowance;
 }
 
+/// Telemetry can no longer show a return once the controller has restarted and the element is
+/// silent or unloaded. The table of the latest loss has the power that it measured.
+void mark_measured_returns(const History& history, DetailsCache& details_cache,
+                           std::span<RecentLoss> losses) {
+  const TablePointer table = losses.empty() ? nullptr : find_bounding_table(history, losses.back());
+  for (RecentLoss& loss : losses) {
+    if (!table || loss.has_returned || !loss.event ||
+        get_step_kind(loss.event->record) != StepKind::opening ||
+        table->image.id.snapshot_time <= loss.time + max_meter_decay) {
+      continue;
+    }
+    const auto details = details_cache.get_details(*table);
+    const double lost_mw = std::abs(loss.event->record.power_kw.value_or(0) / 1000.0);
+    loss.has_returned = lost_mw > 0 && loss.contingency < details->contingencies.size() &&
+                        std::abs(details->contingencies[loss.contingency].flow_mw) >
+                            EstimatorParameters::max_idle_share * lost_mw;
+  }
+}
+
 }  // namespace
 
 bool has_outage(const ControllerContext& context, TimePoint now) {
@@ -186,7 +205,8 @@ ReliefNeed find_relief_need(const ControllerContext& context, DetailsCache& deta
   if (need.overloads.empty()) {
     return need;
   }
-  const std::vector<RecentLoss> losses = list_recent_losses(context, now);
+  std::vector<RecentLoss> losses = list_recent_losses(context, now);
+  mark_measured_returns(context.get_history(), details_cache, losses);
   std::set<TableId> bounding_tables;
   for (const RecentLoss& loss : losses) {
     const TablePointer table = find_bounding_table(context.get_history(), loss);

@@ -25,10 +25,14 @@ Makeup find_makeup(const Audit& audit, const ExpectedShed& named) {
     makeup.shed_mw += trip->load_mw;
     makeup.max_feeder_mw = std::max(makeup.max_feeder_mw, trip->load_mw);
   }
-  const ExpectedShed* const end =
+  const ExpectedShed* end =
       std::find_if(&named, std::to_address(audit.sheds.end()), [&](const ExpectedShed& shed) {
         return shed.loss->time > makeup.commands.to || shed.table != named.table;
       });
+  // A loss that nobody has reported is no part of any entry.
+  while (end > &named + 1 && end[-1].loss->is_unloaded && !end[-1].loss->is_reported) {
+    --end;
+  }
   makeup.sheds = {&audit.sheds[named.get_first_open_loss().index], end};
   return makeup;
 }
@@ -131,7 +135,9 @@ void assign_replacements(const RunRecords& run, std::span<ExpectedShed> sheds) {
     if (!trip.is_ordered_makeup_opening()) {
       continue;
     }
-    const auto is_earlier = [&](const ExpectedShed& shed) { return shed.loss->time <= trip.time; };
+    const auto is_earlier = [&](const ExpectedShed& shed) {
+      return shed.loss->time <= trip.time && (shed.loss->is_reported || !shed.loss->is_unloaded);
+    };
     auto newest_first = sheds | std::views::reverse;
     auto shed = std::ranges::find_if(newest_first, [&](const ExpectedShed& other) {
       return trip.loss != nullptr ? other.loss == trip.loss

@@ -231,6 +231,44 @@ void check_episode(const Audit& audit, const HistoryEpisode& episode) {
   }
 }
 
+/// The trips of the relief loop, the frequency loop and the stages name no event. They are compared
+/// by number, since a wrong clock moves their times. Only the deterministic simulator records them.
+void check_eventless_trips(const Audit& audit) {
+  const RunRecords& run = audit.run;
+  const nlohmann::json stored = run.description.value("eventless_trips", nlohmann::json());
+  if (stored.is_null()) {
+    return;
+  }
+  struct Counts {
+    int stored = 0;
+    int commanded = 0;
+    /// Those that opened the breaker, and that the substation could hand to a quorum.
+    int due = 0;
+  };
+  std::map<std::pair<std::string, FeederId>, Counts> counts;
+  for (const nlohmann::json& trip : stored) {
+    ++counts[{trip.at("cause").get<std::string>(), trip.at("feeder").get<FeederId>()}].stored;
+  }
+  for (const Command& trip : run.commands | std::views::join) {
+    Counts& feeder_counts = counts[{trip.cause, trip.feeder}];
+    ++feeder_counts.commanded;
+    feeder_counts.due +=
+        trip.has_operated && could_commit(run, run.get_substation(trip.feeder), trip.time) ? 1 : 0;
+  }
+  for (const auto& [key, count] : counts) {
+    const auto& [cause, feeder] = key;
+    if (cause != "relief" && cause != "frequency_loop" && cause != "underfrequency") {
+      continue;
+    }
+    audit.findings.check("P7 complete history", count.stored >= count.due,
+                         "feeder {} had {} {} trips, and the final history has {}", feeder,
+                         count.due, cause, count.stored);
+    audit.findings.check("P7 true history", count.stored <= count.commanded,
+                         "the history has {} {} trips of feeder {}, which got {} commands",
+                         count.stored, cause, feeder, count.commanded);
+  }
+}
+
 void check_grouping(const Audit& audit, const Loss& earlier, const ExpectedShed& shed) {
   const Loss& later = *shed.loss;
   if (later.time - earlier.time > overlap_window || earlier.history == nullptr ||
@@ -261,6 +299,7 @@ void check_grouping(const Audit& audit, const Loss& earlier, const ExpectedShed&
 
 void check_history(const Audit& audit) {
   check_acknowledgements(audit);
+  check_eventless_trips(audit);
   for (const Loss& loss : audit.run.losses) {
     check_loss(audit, loss);
     check_power(audit, loss);

@@ -53,6 +53,17 @@ bool read_back_history(World& world, VirtualPlayer& player) {
   return true;
 }
 
+json list_eventless_trips(World& world) {
+  json trips = json::array();
+  const Controller& leader = *get_controller_process(world, world.leader).get_controller();
+  for (const TripRecord& trip : *leader.get_state().get_history().other_trips) {
+    if (trip.actuator.is_feeder() && trip.outcome == TripOutcome::tripped) {
+      trips.push_back({{"feeder", trip.actuator.get_feeder()}, {"cause", to_string(trip.cause)}});
+    }
+  }
+  return trips;
+}
+
 json describe_table(const StoredTable& table) {
   return json::parse(serialize_table(
       decode_stored_table(table),
@@ -94,7 +105,10 @@ void play_scenario(World& world) {
   VirtualPlayer player(world);
   std::vector<std::string> failures = player.play_steps();
   const TimePoint end_time = world.get_time();
-  if (!read_back_history(world, player)) {
+  json eventless_trips;
+  if (read_back_history(world, player)) {
+    eventless_trips = list_eventless_trips(world);
+  } else {
     failures.emplace_back("no controller served its history after the final power loss");
   }
   world.plant.finish_records();
@@ -111,7 +125,8 @@ void play_scenario(World& world) {
   run.update({{"start_time_us", to_microseconds(world.start_time)},
               {"end_time_us", to_microseconds(end_time)},
               {"process_count", process_count},
-              {"failures", failures}});
+              {"failures", failures},
+              {"eventless_trips", eventless_trips}});
 }
 
 }  // namespace

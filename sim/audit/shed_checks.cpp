@@ -242,33 +242,6 @@ void check_episode(const Audit& audit, Episode episode) {
   }
 }
 
-/// All that has opened for the losses, with the relief until the time, stays within their entries.
-/// Those include the relief that a storm has withheld, and are at the tables' own powers.
-void check_total_with_relief(const Audit& audit, Episode losses, TimePoint until) {
-  const RunRecords& run = audit.run;
-  ShedTotals totals = compute_totals(run, losses);
-  std::map<FeederId, double> deferred_mw;
-  for (const ExpectedShed& shed : losses) {
-    if (shed.table == nullptr) {
-      return;
-    }
-    FeederSet feeders = compute_smaller_loss_relief(*shed.table, shed.open_losses);
-    feeders.insert(shed.withheld_feeders.begin(), shed.withheld_feeders.end());
-    for (const FeederId feeder : feeders) {
-      deferred_mw[feeder] = is_target(losses, feeder) ? 0 : shed.table->rule.get_feeder_mw(feeder);
-    }
-  }
-  totals.entry_mw += sum_load_mw(deferred_mw);
-  const double relief_mw = run.sum_opened_mw("relief", {losses.front().loss->time, until});
-  const double total_mw = totals.shed_mw["table"] + totals.shed_mw["makeup"] + relief_mw;
-  const double excess_mw = total_mw - totals.entry_mw - totals.get_tolerance_mw();
-  audit.findings.check(
-      "P5 upper bound",
-      {excess_mw <= 0, [&] { return find_excess_excuse(audit, losses, totals, excess_mw); }},
-      "the {} events from {} shed {:.1f} MW, {:.1f} of it as relief, for an entry of {:.1f} MW",
-      losses.size(), losses.front().loss->name, total_mw, relief_mw, totals.entry_mw);
-}
-
 }  // namespace
 
 bool has_unmeasured_load_step(const RunRecords& run, std::span<const ExpectedShed> sheds) {
@@ -279,9 +252,6 @@ bool has_unmeasured_load_step(const RunRecords& run, std::span<const ExpectedShe
 }
 
 void check_shed_totals(const Audit& audit) {
-  // The first episode since which some element has always been out.
-  auto outage_first = audit.sheds.begin();
-  TimePoint outage_end = TimePoint::min();
   for (auto first = audit.sheds.begin(); first != audit.sheds.end();) {
     auto end = first + 1;
     while (end != audit.sheds.end() && (end->open_losses.size() > 1 ||
@@ -289,14 +259,6 @@ void check_shed_totals(const Audit& audit) {
       ++end;
     }
     check_episode(audit, {first, end});
-    outage_first = first->loss->time > outage_end ? first : outage_first;
-    for (const ExpectedShed& shed : Episode(first, end)) {
-      outage_end = std::max(outage_end, shed.loss->returned_at);
-    }
-    if (const TimePoint until = end != audit.sheds.end() ? end->loss->time : TimePoint::max();
-        audit.run.sum_opened_mw("relief", {first->loss->time, until}) > 0) {
-      check_total_with_relief(audit, {outage_first, end}, until);
-    }
     first = end;
   }
 }

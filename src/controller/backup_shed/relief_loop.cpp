@@ -89,11 +89,23 @@ TablePointer find_bounding_table(const History& history, const RecentLoss& loss)
   return table && is_within_life(table->image.id, loss.time) ? table : nullptr;
 }
 
-/// What the scheme has shed since the time. Sets used_feeders. A silent target counts only if its
-/// area's balance shows the shed, whereas a loop's own order counts until it is shown to have
-/// failed.
+/// What the scheme can have shed since the time. Sets used_feeders. A silent target counts unless
+/// its area's balance shows it connected, and a loop's own order until it is shown to have failed.
 double sum_shed_mw(const ControllerContext& context, const InfeedMeter& infeed_meter,
-                   TimePoint since, ReliefAllowance& allowance, TimePoint now) {
+                   std::span<const RecentLoss> losses, TimePoint since, ReliefAllowance& allowance,
+                   TimePoint now) {
+  std::set<FeederId> silent_targets;
+  for (const RecentLoss& loss : losses) {
+    if (loss.event && loss.time >= since) {
+      std::ranges::copy_if(
+          loss.event->entry.feeders, std::inserter(silent_targets, silent_targets.end()),
+          [&](FeederId feeder) {
+            const BreakerPositions& breakers = context.estimator.breakers;
+            return breakers.is_closed(feeder) &&
+                   !breakers.is_shown_closed(feeder, loss.time + timing::shed_delay);
+          });
+    }
+  }
   std::set<FeederId> unrefuted_feeders;
   for (const TripOrder& order : context.state.get_orders().trips) {
     for (const FeederId feeder : order.feeders) {
@@ -117,8 +129,10 @@ double sum_shed_mw(const ControllerContext& context, const InfeedMeter& infeed_m
       if (cause != TripCause::manual && !is_frequency_cause(cause)) {
         shed_mw += std::max<double>(table_mw, opening ? opening->removed.upper_mw : trip->load_mw);
       }
-    } else if (unrefuted_feeders.contains(feeder) || infeed_meter.is_shown_shed(feeder, since)) {
+    } else if (unrefuted_feeders.contains(feeder)) {
       shed_mw += table_mw;
+    } else if (silent_targets.contains(feeder)) {
+      shed_mw += table_mw * (1 - infeed_meter.get_connected_share(feeder, since));
     }
   }
   return shed_mw;
@@ -153,7 +167,8 @@ ReliefAllowance compute_allowance(const ControllerContext& context, const Stored
   const double bound_mw = settings.allows_relief_beyond_entry
                               ? caps_mw
                               : std::min(caps_mw, max_entry_multiple * entry_mw);
-  const double shed_mw = sum_shed_mw(context, infeed_meter, id.snapshot_time, allowance, now);
+  const double shed_mw =
+      sum_shed_mw(context, infeed_meter, losses, id.snapshot_time, allowance, now);
   allowance.remaining_mw = bound_mw - shed_mw;
   allowance.budgeted_mw =
       max_entry_multiple * (entry_mw - get_total_mw(*allowance.details, withheld_feeders)) -

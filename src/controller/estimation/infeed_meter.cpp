@@ -243,6 +243,12 @@ std::map<FeederId, double> InfeedMeter::measure_connected_shares(const Commanded
   return connected;
 }
 
+double InfeedMeter::get_connected_share(FeederId feeder, TimePoint since) const {
+  const auto verdict = verdicts_.find(feeder);
+  return verdict != verdicts_.end() && verdict->second.reached_at >= since ? verdict->second.share
+                                                                           : 0;
+}
+
 bool InfeedMeter::is_shown_shed(FeederId feeder, TimePoint since) const {
   const auto verdict = verdicts_.find(feeder);
   return verdict != verdicts_.end() && verdict->second.share == 0 &&

@@ -26,6 +26,8 @@ class InfeedMeter {
                                                       TimePoint now);
   /// Whether those calls have shown, at or after the time, that the feeder's area has shed.
   bool is_shown_shed(FeederId feeder, TimePoint since) const;
+  /// The share of its load that they have shown to be connected since the time; 0 if they have not.
+  double get_connected_share(FeederId feeder, TimePoint since) const;
 
  private:
   /// What one area's balance gives for its suspects.

@@ -72,3 +72,14 @@ the flows and the state of a command. With them the totals equal those of releas
 
 Fourteen inferences are gone: four of a run-down (its detection, its remaining output, its uncovered targets and its headroom), three causes of a close, three ends by a restoration, the allowance for reclosed load, and three waits
 (after a reclose, after an overtaking event, and for settled flows). Six rules are new: the 3 s limit, the agreement of scans, the contradicted entry, the share of the load, the bound on relief, and the proposal.
+
+## Silent targets and the bound of relief
+
+Relief first counted a silent target as shed only once its area's balance showed that. The balance needs settled scans, and relief does not wait for them. With a zone cut off from the controllers
+10 ms after an import and a double circuit were lost, 36 of 40 simulated runs shed beyond the bound, such as 282 MW for an entry of 231. The same losses with no partition got 11 MW of relief.
+
+The bound is an upper one, so a target now counts unless it is shown to be closed. None of the 40 exceeds it. The cost is that 38 of them keep an overload, with its alarm and a proposal, against 10.
+Those overloads are beyond the entry, and also remain with no partition.
+
+A second check in the audit, of all sheds of an outage against the sum of its episodes' entries, was built and removed. Two circuits that trip seconds apart have small entries each, and a large combined one,
+which is what P5 promises. With that added, the check repeated `P5 relief bound`.

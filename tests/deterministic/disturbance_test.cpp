@@ -5,6 +5,7 @@
 #include "base/errors.hpp"
 #include "sim/deterministic/scenario_generator.hpp"
 #include "tests/deterministic/small_scenario.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras::sim::deterministic {
 namespace {
@@ -58,6 +59,23 @@ TEST(Disturbance, RunDownThatADetectorReportsOneScanEarlyIsARealLoss) {
       simulate_scenario(parse_scenario(generate_scenario(1033, FaultMix::disturbed)));
   EXPECT_GT(run.findings.rules["P7 true history"].checked, 0);
   EXPECT_EQ(run.findings.rules["P7 true history"].violated, 0);
+}
+
+TEST(Disturbance, ImportThatReturnsAtOnceIsAnsweredByTheReclose) {
+  SimulatedRun run = simulate_disturbance(14, R"(
+  {at_s = 1, action = "trip", contingencies = [0], mode = "blocked"},
+  {at_s = 3, action = "return_supply", contingencies = [0], ramp_s = 2})");
+  EXPECT_THAT(run.findings.violations, testing::IsEmpty());
+  EXPECT_TRUE(std::ranges::any_of(run.records["breakers"], [](const auto& command) {
+    return command.at("command") == "close";
+  }));
+}
+
+TEST(Disturbance, ImportThatReturnsAfterTheRecloseWindowCausesNoOverfrequency) {
+  const SimulatedRun run = simulate_disturbance(35, R"(
+  {at_s = 1, action = "trip", contingencies = [0], mode = "blocked"},
+  {at_s = 25, action = "return_supply", contingencies = [0], ramp_s = 2})");
+  EXPECT_KNOWN_BUG(run.findings.physical_outcome.max_frequency_hz <= 51.5);
 }
 
 TEST(Disturbance, LineCannotRunDown) {

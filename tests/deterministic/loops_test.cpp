@@ -213,6 +213,21 @@ TEST(Relief, OverloadThatEndsOver700MsBeforeTheTripsGetsNone) {
 }
 
 // Load that had closed since the table's snapshot once allowed 66 MW for an entry of 41.
+// The targets of the import open in a zone that the controllers do not hear.
+TEST(Relief, SilentTargetsCountAgainstTheBound) {
+  SimulatedRun run = simulate_small_scenario(R"(
+duration_s = 10
+seed = 9121
+step = [
+  {at_s = 1, action = "set_settings", zone_priorities = "reverse"},
+  {at_s = 6.35, action = "trip", contingencies = [0, 7, 8]},
+  {at_s = 6.36, action = "partition", nodes = ["controllers"], from = ["zone:1"]},
+])");
+  EXPECT_TRUE(has_raised_alarm(run, "overload_unrelieved"));
+  EXPECT_LE(run.findings.physical_outcome.sum_shed_mw(),
+            1.05 * run.records["episodes"].at(0).at("entry_mw").get<double>());
+}
+
 TEST(Relief, StaysWithinTheEntryInARandomScenario) {
   SimulatedRun run = simulate_scenario(parse_scenario(generate_scenario(31013, FaultMix::broad)));
   for (const auto* const rule : {"P5 upper bound", "P5 relief bound", "P5 make-up bound"}) {

@@ -5,6 +5,7 @@
 
 #include "sim/deterministic/scenario_generator.hpp"
 #include "sim/deterministic/simulation.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras::sim::deterministic {
 namespace {
@@ -65,6 +66,41 @@ TEST(SteppedRestoration, SwingDoesNotEnlargeTheSteps) {
       ASSERT_GT(sample.at("frequency_hz"), 49.1);
     }
   }
+}
+
+/// Three units with constant outputs near their minimum trip 50 ms after each step in turn.
+bool is_reclose_needed_after_a_step(std::uint64_t seed) {
+  const auto simulate_losses = [&](double duration_s, std::string_view step) {
+    return simulate_scenario(parse_scenario(fmt::format(R"(
+grid = {{substations = 20, zones = 2, feeders = 100, contingencies = 10}}
+system = {{controllers = 3, telemetry_per_s = 1000}}
+seed = {}
+duration_s = {}
+step = [
+  {{at_s = 1, action = "trip", contingencies = [0, 2, 5]}},
+  {{at_s = 5, action = "restore"}},
+  {}
+])",
+                                                        seed, duration_s, step)));
+  };
+  SimulatedRun restoration = simulate_losses(22, "");
+  double previous_s = 0;
+  for (const double close_s : list_close_times_s(restoration)) {
+    if (close_s < std::exchange(previous_s, close_s) + 1 || close_s > 21) {
+      continue;
+    }
+    SimulatedRun run = simulate_losses(
+        close_s + 8, fmt::format(R"({{at_s = {}, action = "trip", contingencies = [4, 5, 6]}})",
+                                 close_s + 0.05));
+    if (run.findings.rules["P9 no reclose"].violated > 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
+TEST(SteppedRestoration, UnitsWithFrozenMetersThatTripDuringAStepNeedNoReclose) {
+  EXPECT_KNOWN_BUG(!is_reclose_needed_after_a_step(8));
 }
 
 // A step is about 30 MW, which the cold-load pickup of a feeder of over 20 MW soon exceeds.

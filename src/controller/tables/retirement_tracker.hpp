@@ -13,7 +13,7 @@ class RetirementTracker {
 
   void advance(TimePoint now);
   /// Sets Lease::versions, Lease::settled_table and Lease::settled_at. Returns false if a detector
-  /// can name a version that the list lacks.
+  /// can name a version that the list lacks, or a roster.
   bool list_versions(TimePoint now, Lease& lease) const;
   /// The committed versions that are within their life at the time, newest first.
   std::vector<const TableImage*> list_live_tables(TimePoint time) const;
@@ -21,6 +21,7 @@ class RetirementTracker {
  private:
   /// From when no detector names a version before newest, once newest is active.
   std::optional<TimePoint> find_unanimous_time(const TableId& newest, TimePoint now) const;
+  void find_detectors_without_tables();
 
   const ControllerContext& context_;
   const FieldMonitor& field_monitor_;
@@ -28,6 +29,9 @@ class RetirementTracker {
   std::map<TableId, TimePoint> unanimous_since_;
   /// The latest table that a detector has held and the log lacks, as after a restore from a backup.
   TableId unknown_table_;
+  /// For each detector whose heartbeats lack the active table: when the first of them was heard.
+  std::map<std::uint32_t, TimePoint> behind_since_;
+  bool may_name_roster_ = false;
 };
 
 }  // namespace ras

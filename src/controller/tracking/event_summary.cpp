@@ -194,10 +194,14 @@ EpisodeSummary summarize_episode(std::span<const EventPointer> episode) {
     summary.makeup_units = unite_units(summary.makeup_units, list_unit_ids(event->makeup_units));
     summary.excluded_feeders = unite_feeders(summary.excluded_feeders, event->excluded_feeders);
     summary.makeup_feeders = unite_feeders(summary.makeup_feeders, event->makeup_feeders);
-    for (const StoredTrip& stored : event->trips) {
-      if (stored.trip.cause == TripCause::table && stored.trip.version != entry.table.version) {
-        summary.mixed_actuators.insert(stored.trip.actuator);
+    for (const auto* const trips : {&event->trips, &event->unit_trips}) {
+      for (const StoredTrip& stored : *trips) {
+        if (stored.trip.cause == TripCause::table && stored.trip.version != entry.table.version) {
+          summary.mixed_actuators.insert(stored.trip.actuator);
+        }
       }
+    }
+    for (const StoredTrip& stored : event->trips) {
       if (stored.trip.outcome == TripOutcome::tripped) {
         openings.emplace_back(stored.trip.actuator.get_feeder(), stored.trip.load_mw);
       }

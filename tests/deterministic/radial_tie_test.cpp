@@ -74,9 +74,11 @@ TEST(RadialTie, SecondTieIsShedForWhileTheFrequencyStillFalls) {
 
 TEST(RadialTie, MakeupReplacesDeadTargets) {
   Outcome outcome = simulate_ties(12, R"(
-{at_s = 6.9, action = "kill", nodes = "substations:30%"},
+{at_s = 6.9, action = "kill", nodes = "substation:3"},
 {at_s = 7, action = "trip", contingencies = [10]})");
-  EXPECT_GT(outcome.cause_mw["makeup"], 0);
+  // With more targets dead, the frequency loop can act first.
+  EXPECT_GT(outcome.cause_mw["makeup"], 50);
+  EXPECT_EQ(outcome.cause_mw["frequency_loop"], 0);
   EXPECT_GT(outcome.min_frequency_hz, 48.8);
 }
 

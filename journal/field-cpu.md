@@ -1,4 +1,4 @@
-# The field nodes' processor time
+# The field nodes' processor time and memory
 
 ## Problem
 
@@ -33,8 +33,20 @@ The telemetry keeps one datagram for each station message. Joining them would cu
 
 Two searches grew with the grid, and no longer do: a detector read every contingency's history for each relay message, and a sender searched its peers for each copy.
 
-## What remains
+## Memory
 
-A node keeps about seven decoded tables. On case2869pegase that is 24 MB for a substation and 32 MB for a detector, and while they first fill, clearing pages took 19% of the host. Terms of 12 bytes in place of 20 would
-save up to 40%; about ten callers take a set's members as a span of 32-bit IDs, and I stopped there. Keeping older tables compressed would put a decoding on the trip path. The terms' number is the
-[larger problem](unicast-tables.md#what-still-grows).
+A node kept up to eight decoded tables. On case2869pegase one takes about 1.3 MB on a substation and 3 MB on a detector. Once tables arrived on time, the target size no longer fitted in 62 GB, and while
+they first filled, clearing pages took 19% of the host.
+
+| option | finding |
+| --- | --- |
+| Terms of 12 bytes in place of 20 | 15 to 21% by count. I had guessed 40%, but the constraints' feeders are as large. |
+| Share the parts that versions have in common | Thresholds and weights move with the load, so few lists are equal. Not measured beyond the [deltas](unicast-tables.md#options). |
+| Drop tables sooner | Only those past their life could go, and a carried event can still need them. |
+| **Keep the replaced ones as fragments, beyond 2 MB on a substation and 6 MB on a detector** | Kept. The rated size without units is within those limits. |
+
+The price is a decoding on the trip path, of about 1 ms on a substation and 4 to 6 ms on a detector at that size. It arises only if an event names a table that was replaced a period ago, or
+lists it as a candidate, as when a site has been silent for several seconds. The tables of logged events stay decoded, so a storm does not pay it. An early trip looks at the named table first, and so decodes the
+others only at a substation that has something to trip.
+
+The number of terms is the [larger problem](unicast-tables.md#what-still-grows).

@@ -24,6 +24,9 @@ constexpr std::uint32_t substation_time_request_count = 4;
 constexpr std::uint64_t substation_stride = 104'729;
 /// Keeps a Telemetry message within one datagram.
 constexpr std::size_t max_samples_per_message = 36;
+/// Every retained table of rated size fits. A larger grid's older ones stay compressed.
+constexpr std::size_t max_substation_content_size = 2 << 20;
+constexpr std::size_t max_detector_content_size = 6 << 20;
 /// Bounds the log while no table arrives.
 constexpr std::size_t max_event_count = 2048;
 
@@ -196,6 +199,9 @@ void FieldNode::handle_fragment(const TableFragment& fragment, TimePoint now) {
   if (!fragments) {
     return;
   }
+  // Before the decoding, which then reuses that memory.
+  tables_.release_contents(zone_ ? max_substation_content_size : max_detector_content_size,
+                           events_.get_events(), now);
   const auto zone = zone_ ? std::optional<ZoneId>(fragments->back().section - 1) : std::nullopt;
   TableDecoding decoding{std::make_shared<const std::vector<TableFragment>>(std::move(*fragments)),
                          zone};

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "field/table_decoding.hpp"
 #include "scheme/protocol/episode.hpp"
 #include "scheme/protocol/table_image.hpp"
 #include "scheme/table/default_codec.hpp"
@@ -23,6 +24,18 @@ std::optional<ArmingTable> decode_zone_table(const TableImage& image, ZoneId zon
   return table;
 }
 
+std::size_t measure_content_size(const ArmingTable& table) {
+  std::size_t size = sizeof(Term) * table.common.storm.terms.size() +
+                     sizeof(ContingencyRule) * table.common.contingencies.size();
+  for (const ZoneSection& zone : table.zones) {
+    for (const Constraint& constraint : zone.constraints) {
+      size += sizeof(Constraint) + sizeof(Term) * constraint.terms.size() +
+              sizeof(ArmedFeeder) * constraint.feeders.size();
+    }
+  }
+  return size;
+}
+
 }  // namespace
 
 std::optional<CachedTable> decode_cached_table(const TableImage& image, std::optional<ZoneId> zone,
@@ -37,8 +50,13 @@ std::optional<CachedTable> decode_cached_table(const TableImage& image, std::opt
   if (!content) {
     return std::nullopt;
   }
-  return CachedTable{image.id, image.header,
-                     std::make_shared<const ArmingTable>(std::move(*content)), now};
+  const std::size_t content_size = measure_content_size(*content);
+  return CachedTable{.id = image.id,
+                     .header = image.header,
+                     .content = std::make_shared<const ArmingTable>(std::move(*content)),
+                     .received_at = now,
+                     .zone = zone,
+                     .content_size = content_size};
 }
 
 void TableStore::add(CachedTable table) {
@@ -59,9 +77,32 @@ void TableStore::limit_receipt_times(TimePoint now) {
   }
 }
 
+void TableStore::release_contents(std::size_t max_size, std::span<const EventRecord> events,
+                                  TimePoint now) {
+  std::size_t size = 0;
+  bool is_replaced = false;
+  for (CachedTable& table : tables_ | std::views::values | std::views::reverse) {
+    size += table.content ? table.content_size : 0;
+    if (is_replaced && size > max_size && table.fragments &&
+        std::ranges::count(events, table.id, &EventRecord::table) == 0) {
+      table.content.reset();
+    }
+    is_replaced |= table.header.activation_time + timing::event_life < now;
+  }
+}
+
+const CachedTable* TableStore::restore_content(const CachedTable& table) {
+  if (!table.content) {
+    TableDecoding decoding{table.fragments, table.zone};
+    decoding.decode_table();
+    table.content = decoding.table.value().content;
+  }
+  return &table;
+}
+
 const CachedTable* TableStore::find(const TableId& table) const {
   const auto held = tables_.find(table);
-  return held == tables_.end() ? nullptr : &held->second;
+  return held == tables_.end() ? nullptr : restore_content(held->second);
 }
 
 TableFinder TableStore::make_table_finder() const {
@@ -72,13 +113,13 @@ TableFinder TableStore::make_table_finder() const {
 }
 
 const CachedTable* TableStore::find_newest() const {
-  return tables_.empty() ? nullptr : &tables_.rbegin()->second;
+  return tables_.empty() ? nullptr : restore_content(tables_.rbegin()->second);
 }
 
 const CachedTable* TableStore::find_active(TimePoint time) const {
   for (const CachedTable& table : tables_ | std::views::values | std::views::reverse) {
     if (table.header.activation_time <= time) {
-      return &table;
+      return restore_content(table);
     }
   }
   return nullptr;

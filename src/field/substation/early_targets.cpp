@@ -23,7 +23,9 @@ EarlyTargets::EarlyTargets(std::span<const FeederId> own_feeders, std::span<cons
 }
 
 bool EarlyTargets::add_table(const TableId& id, const TableStore& tables) {
-  const CachedTable* const table = tables.find(id);
+  // Its content is decoded only if the tables before it in the list leave something to trip.
+  const auto held = tables.get_tables().find(id);
+  const CachedTable* const table = held != tables.get_tables().end() ? &held->second : nullptr;
   if (std::ranges::count(possible_tables_, table) > 0) {
     return true;
   }
@@ -76,14 +78,15 @@ bool EarlyTargets::keep_common_targets(const EventLog& log, const EventRecord& e
   const EventPrefix prefix{table.id,
                            {log.find_events_since(table.id.snapshot_time).data(), &event + 1}};
   const TableFinder find_table = tables.make_table_finder();
+  const ArmingTable& content = *find_table(table.id);
   if (!feeders_.empty()) {
-    keep_listed_ids(selector.select_targets(log, prefix, *table.content, find_table), feeders_);
+    keep_listed_ids(selector.select_targets(log, prefix, content, find_table), feeders_);
   }
   if (!units_.empty()) {
-    keep_listed_ids(selector.select_unit_targets(log, prefix, *table.content, find_table), units_);
+    keep_listed_ids(selector.select_unit_targets(log, prefix, content, find_table), units_);
   }
   return !(feeders_.empty() && units_.empty()) &&
-         !selector.is_relief_in_doubt(table.content->common, prefix.events);
+         !selector.is_relief_in_doubt(content.common, prefix.events);
 }
 
 void EarlyTargets::select_targets(const EventLog& log, const EventPrefix& prefix,

@@ -107,10 +107,13 @@ Computation PlanKeeper::make_unit_search(const TableInputs& inputs) const {
            local_default = inputs.history.default_table,
            stop_token = unit_search_.stop_source.get_token()](std::size_t thread_count) {
             const ComputedTable credited = decode_stored_table(*local_default);
+            // The candidates outlast a storm, so they are searched with the whole cap.
+            GridSnapshot settled = *snapshot;
+            settled.storm_units_mw.clear();
             return ComputationResult{
                 .kind = ComputationKind::unit_search,
                 .unit_candidates = std::make_shared<const UnitCandidates>(search_checked_candidates(
-                    model, *snapshot, plans.plan->settings,
+                    model, settled, plans.plan->settings,
                     plans.add_to({.default_table = &credited,
                                   .thread_count = get_background_thread_count(thread_count),
                                   .overdue_token = stop_token})))};

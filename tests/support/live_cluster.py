@@ -7,6 +7,24 @@ import urllib.request
 
 from cluster_support import BIN_DIRECTORY, RAS_SIM, RUN_TIMEOUT_S, run_ras_sim, wait_until
 
+EXPORT_PLANT_SCENARIO = """
+duration_s = 1
+system = {controllers = 3, telemetry_per_s = 400}
+[grid]
+substations = 20
+zones = 2
+feeders = 100
+contingencies = 4
+export_plants = 1
+trippable_units = "all"
+"""
+
+
+def write_export_plant_scenario(directory):
+    path = directory / "scenario.toml"
+    path.write_text(EXPORT_PLANT_SCENARIO)
+    return path
+
 
 class LiveCluster:
     """A context manager. `description` is the content of the run's cluster.json."""

@@ -1,0 +1,33 @@
+"""An operator's work with units, in Chromium."""
+
+import pytest
+from cluster_support import wait_until
+from live_cluster import LiveCluster, write_export_plant_scenario
+
+LINE = 4
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with LiveCluster(write_export_plant_scenario(tmp_path), tmp_path / "run") as live_cluster:
+        yield live_cluster
+
+
+def list_armed_names(cluster):
+    units = cluster.read_api("/units")["items"]
+    return [unit["name"] for unit in units if LINE in unit["contingencies"]]
+
+
+def test_an_inhibited_unit_is_spared_and_the_tripped_one_leads_to_its_event(cluster, console):
+    (inhibited_name,) = wait_until(lambda: list_armed_names(cluster))
+    console.open_page("units")
+    console.click("Inhibit", f"//tr[td = '{inhibited_name}']")
+    console.confirm_dialog("outage work")
+    console.wait_for_text("Lift inhibit")
+    (name,) = wait_until(lambda: set(list_armed_names(cluster)) - {inhibited_name})
+
+    cluster.run_step("trip", f"contingencies=[{LINE}]")
+    console.retry_until(lambda: console.find_element("main a[href^='#/event/']").click() is None)
+    console.wait_for_text("The record is committed")
+    console.wait_for_text(name)
+    assert inhibited_name not in console.get_text()

@@ -5,6 +5,7 @@ import json
 
 import pytest
 from cluster_support import wait_until
+from operator_support import read_stream_events
 
 
 def read_sequence(cluster, event_id):
@@ -12,7 +13,12 @@ def read_sequence(cluster, event_id):
 
 
 def test_a_functional_test_reads_as_no_operation(cluster):
-    event = json.loads(cluster.run_rasctl("test", "0", "--json").stdout)
+    with cluster.open_request("GET", "/stream") as stream:
+        event = json.loads(cluster.run_rasctl("test", "0", "--json").stdout)
+        events = read_stream_events(stream)
+        reports = next(data for _, event_type, data in events if event_type == "report")
+    assert "tripped" not in json.dumps(reports)
+    assert cluster.read_api("/actions")["items"][0]["command"]["actual_mw"] == 0
     assert (event["tripped_mw"], event["openings"], event["status_counts"]["tripped"]) == (0, [], 0)
     assert {(target["status"], target["trip"]) for target in event["targets"]} == {
         ("confirmed", None)
@@ -79,10 +85,14 @@ def test_undetected_losses_count_nowhere(cluster):
 
 def test_an_event_lists_the_frequency_loop_and_names_one_version(cluster):
     cluster.run_step("partition", "nodes=detectors")
-    event_id = json.loads(cluster.run_step("trip", "select=largest"))["event_ids"][0]
+    cluster.run_step("trip", "select=largest")
     cluster.run_step("step_load", "percent=10")
     wait_until(lambda: cluster.list_operations(cause="frequency_loop"))
     cluster.run_step("heal")
+    # The previous test has restarted the detectors, so the step cannot predict the event's ID.
+    (event_id,) = wait_until(
+        lambda: [e["event_id"] for e in cluster.read_api("/events")["items"] if not e["is_test"]]
+    )
 
     def are_records_complete():
         expected = sorted(

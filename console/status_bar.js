@@ -55,7 +55,7 @@ export function renderStatusBar(status, protection) {
     status.shed_feeder_count > 0 &&
       createItem("operations", `${status.shed_feeder_count} feeders shed`, "critical"),
     status.tripped_unit_count > 0 &&
-      createItem("units", `${status.tripped_unit_count} units tripped`, "critical"),
+      createItem("units", `Units tripped: ${status.tripped_unit_count}`, "critical"),
     createElement("span", { class: "muted" }, formatTime(status.time_us).replace(/\.\d+/, "")),
   ];
 }

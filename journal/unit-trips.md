@@ -79,7 +79,7 @@ answer and of the same program with the table's units fixed. Sets of electricall
 
 ## Not done
 
-A running controller arms no unit: the trip path, the reports and the interfaces do not carry them yet, and a table with units takes longer than a period. The AC check rejects candidates, but does not tell the search why.
+The controller has [an entry of its own](unit-control.md). The AC check rejects candidates, but does not tell the search why.
 A radial line and a loss of supply trip no units.
 
 **Units behind a monitored radial line are not armed.** The line's power vanishes when its unit is tripped, so the line can report a second loss, and the rule would shed for the unit twice. Leaving such units out

@@ -45,7 +45,7 @@ export function createEventTable(events) {
       "Kind",
       "Version",
       "Load",
-      "Units",
+      "Unit MW",
       "Targets",
       "Missing",
       "Last command",

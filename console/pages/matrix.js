@@ -19,7 +19,7 @@ const headings = [
   "Armed",
   "Shortfall",
   "Feeders",
-  "Units",
+  "Unit MW",
   "Verified by",
 ];
 

@@ -9,7 +9,7 @@ from live_cluster import write_export_plant_scenario
 from operator_support import OperatorCluster
 
 PLANT = "Plant 20"
-# The loss of this circuit needs one of the plant's four equal units.
+# The loss of this circuit needs one of the plant's four units.
 LINE = 4
 
 

@@ -56,7 +56,7 @@ TEST_F(Registers, ReadsGroupsInAnyOrderAndRefusesAFaultyOne) {
   EXPECT_THAT(grid.groups[0].contingencies, testing::ElementsAre(1, 0));
   for (const auto& test_case : std::vector<std::pair<std::string, std::string>>{
            {"A;Pole 1", "a.csv:2: group is 'A', which has no second member"},
-           {"A;Pole 1\nA;Pole 1", "a.csv:3: contingency is 'Pole 1', which is in this group"},
+           {"A;Pole 1\nA;Pole 1", "a.csv:3: Member is 'Pole 1', which is in this group"},
            {"A;Pole 1\n;Pole 2", "a.csv:3: group is empty"},
            {"A;Pole 1\nA;Pole 3", "no contingency has that name"},
            {"Pole 2;Pole 1", "would be taken for a contingency"}}) {

@@ -153,6 +153,7 @@ TEST_F(UnitRegisterTest, FaultyFileNamesItsLineOrTheMissingOption) {
            {"substation,unit\n{0},1\n{0},1", "whose unit is that of line 2"},
            {"substation,unit,cost\n{0},1,0", "units.csv:2: cost is '0'"},
            {"substation,unit,response_ms\n{0},1,900", "units.csv:2: response_ms is '900'"},
+           {"Substation,unit\nNowhere,1", "units.csv:2: Substation is 'Nowhere'"},
            {"substation,unit,under contract\n{0},1,no", "under contract"}}) {
     write_register(text);
     EXPECT_THAT([&] { commit_files(); }, ThrowsMessage<InputError>(HasSubstr(message))) << text;

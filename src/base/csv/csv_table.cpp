@@ -240,7 +240,8 @@ void CsvTable::read_header(const CsvRow& header, std::span<const CsvColumn> colu
       throw InputError("{}:{}: both '{}' and '{}' are headers of the column {}", file_name_,
                        header.line, header.cells[earlier->index], cell, column->front());
     } else {
-      columns_.push_back({column->front(), index});
+      const bool is_alias = fold_header(remove_annotation(cell)) != fold_header(column->front());
+      columns_.push_back({column->front(), index, is_alias ? cell : std::string(column->front())});
     }
   }
 }
@@ -312,7 +313,9 @@ void CsvTable::reject_similar_header(std::string_view column, std::string_view s
 void CsvTable::throw_error(const CsvRow& row, std::string_view column,
                            std::string_view problem) const {
   const std::string_view text = get_text(row, column);
-  throw InputError("{}:{}: {} is {}, {}", file_name_, row.line, column,
+  const MatchedColumn* const match = find_column(column);
+  throw InputError("{}:{}: {} is {}, {}", file_name_, row.line,
+                   match != nullptr ? std::string_view(match->label) : column,
                    text.empty() ? "empty" : fmt::format("'{:.80}'", text), problem);
 }
 

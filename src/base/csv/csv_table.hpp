@@ -69,6 +69,8 @@ class CsvTable {
   struct MatchedColumn {
     std::string_view name;
     std::size_t index = 0;
+    /// For error messages: name, or the file's header if that is one of the column's other names.
+    std::string label;
     /// Whether some cell has this separator where it cannot group thousands.
     bool has_decimal_comma = false;
     bool has_decimal_point = false;

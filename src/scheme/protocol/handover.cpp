@@ -178,13 +178,19 @@ class OpenedFeeders {
     return sums;
   }
 
-  /// By zone: its largest feeder, if the carried events reach into the balance list. The bounds on
-  /// their load do not show where in a feeder that level ends.
+  /// By zone: its largest feeder, if the carried events shed for lost supply. The bounds on their
+  /// load do not show where in a feeder that shed ends.
   std::map<ZoneId, std::int64_t> bound_rounding() const {
     std::map<ZoneId, std::int64_t> loads;
-    if (max_growth_ && EpisodeBalance()
-                               .evaluate_events(table_.common, prefix_.events.first(carried_count_))
-                               .balance_level > 0) {
+    const auto carried = prefix_.events.first(carried_count_);
+    const auto has_own_shed = [&](const EventRecord& event) {
+      const auto& rules = table_.common.contingencies;
+      return event.id.contingency < rules.size() && rules[event.id.contingency].loss > 0 &&
+             !rules[event.id.contingency].credits.empty();
+    };
+    if (max_growth_ &&
+        (std::ranges::any_of(carried, has_own_shed) ||
+         EpisodeBalance().evaluate_events(table_.common, carried).balance_level > 0)) {
       for (const auto& [feeder, item] : balance_list_) {
         loads[item.zone] = std::max(loads[item.zone], item.load);
       }

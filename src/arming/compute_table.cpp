@@ -145,8 +145,9 @@ class TableCalculation {
     remove_unused_units(computed.table.common);
     details.safe_surplus_mw = float(safe_surplus_mw);
     details.cascade_limits = balance_.compute_cascade_limits(order.available_mw);
-    std::vector<ContingencySet> export_cases =
-        list_overfrequency_cases(computed, limits_, summary.max_verified_size);
+    // The storm budget assures three events, whether or not their flows are verified.
+    std::vector<ContingencySet> export_cases = list_overfrequency_cases(
+        computed, limits_, options_.includes_combinations ? ContingencySet::max_size : 1);
     sort_unique(export_cases);
     for (const ContingencySet& set : export_cases) {
       summary.insecure_cases.push_back(set);

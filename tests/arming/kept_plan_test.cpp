@@ -5,6 +5,7 @@
 #include "scheme/protocol/timing.hpp"
 #include "tests/arming/arming_fixture.hpp"
 #include "tests/support/export_plants.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -186,6 +187,30 @@ TEST_F(KeptPlanTest, TableThatDefersItsTriplesSecuresNearlyAllOfTheSearchAndClai
     EXPECT_EQ(get_assurance(second.details, ids), Assurance::unverified);
   }
   EXPECT_LT(10 * insecure_count, earlier_insecure_count);
+}
+
+// A large meshed grid defers them in every table, and a proof holds only for its own snapshot.
+TEST_F(KeptPlanTest, TableAfterTheBackgroundSearchVerifiesItsTriples) {
+  compute_next({.max_triple_work_count = 0});
+  const auto triples = search_triple_plan(model, snapshot, settings, {.kept_plan = &*plan});
+  drift_loads();
+  const TableDetails details =
+      compute_next({.max_triple_work_count = 0, .kept_triples = triples.get()}).details;
+  EXPECT_KNOWN_BUG(details.max_verified_size == 3);
+}
+
+TEST_F(KeptPlanTest, TableThatDefersItsTriplesSecuresANamedOne) {
+  const ComputedTable unamended = compute({.max_triple_work_count = 0});
+  const auto triples = search_triple_plan(model, snapshot, settings, {});
+  Contingencies ids;
+  ASSERT_TRUE(std::ranges::any_of(triples->amendments, [&](const KeptAmendment& amendment) {
+    ids = {amendment.contingencies.begin(), amendment.contingencies.end()};
+    return !is_secure(unamended, ids);
+  }));
+  model.groups = {{"Corridor", ids}};
+  const ComputedTable computed = compute({.max_triple_work_count = 0});
+  EXPECT_EQ(get_assurance(computed.details, ids), Assurance::verified);
+  EXPECT_TRUE(is_secure(computed, ids));
 }
 
 TEST_F(KeptPlanTest, LineKeepsItsUnitsWithNoCandidatesUntilOneIsUnavailable) {

@@ -19,6 +19,8 @@ constexpr std::uint64_t shares_per_work_unit = 100;
 constexpr std::uint64_t thirds_per_work_unit = 1000;
 /// The transfers of a pair's thirds take as long as this many of its flows.
 constexpr std::uint64_t transfer_flow_count = 20;
+/// A pair's term enters the bounds and the entries of all of its triples.
+constexpr std::uint64_t term_work_count = 100;
 
 /// One of the pairs of a flow.
 struct PairFlow {
@@ -244,6 +246,9 @@ TripleSearchResult search_triples(const SearchScope& scope, const TripleSearchOp
   PairResult total;
   std::uint64_t bounds_work_count = std::uint64_t{scope.table.get_outages().get_monitored_count()} *
                                     scope.envelope.get_part_count() / shares_per_work_unit;
+  for (const DraftConstraint& constraint : scope.table.get_constraints()) {
+    bounds_work_count += term_work_count * constraint.terms.size();
+  }
   const auto is_abandoned = [&] {
     return bounds_work_count + total.evaluation_count > options.max_work_count ||
            options.overdue_token.stop_requested();

@@ -156,7 +156,7 @@ class CombinationSearch {
     // table.
     const bool has_deferred = options_.kept_plan != nullptr && options_.kept_plan->defers_triples;
     if (kept != nullptr &&
-        kept->work_count > options_.max_triple_work_count / 3 * (has_deferred ? 2 : 3)) {
+        kept->work_count > options_.max_triple_work_count / 4 * (has_deferred ? 3 : 4)) {
       return false;
     }
     auto plan = std::make_shared<TriplePlan>();
@@ -224,7 +224,8 @@ class CombinationSearch {
     sort_unique(plan.insecure_cases);
   }
 
-  /// The triples stay unverified, but their frequency must be secure as that of any set.
+  /// Only the triples of the named groups are verified. The frequency of the others must be secure
+  /// as that of any set.
   void restore_triples(const std::vector<ContingencySet>& pairs) {
     static const TriplePlan no_plan;
     const TriplePlan& kept = options_.kept_triples != nullptr ? *options_.kept_triples : no_plan;
@@ -236,16 +237,22 @@ class CombinationSearch {
                return insecure_pairs_.contains(pair[0], pair[1]);
              });
     };
-    std::ranges::copy_if(kept.insecure_cases, std::back_inserter(summary_.insecure_cases),
-                         is_in_scope);
+    std::vector<ContingencySet> named = list_named_triples(model_);
+    std::erase_if(named, std::not_fn(is_in_scope));
+    verify_cases(named);
+    const auto is_kept = [&](const ContingencySet& triple) {
+      return is_in_scope(triple) && !std::ranges::binary_search(named, triple);
+    };
+    std::ranges::copy_if(kept.insecure_cases, std::back_inserter(summary_.insecure_cases), is_kept);
     std::vector<ContingencySet> restored;
     for (const KeptAmendment& amendment : kept.amendments) {
-      if (is_in_scope(amendment.contingencies) && table_.can_have_terms(amendment.contingencies)) {
+      if (is_kept(amendment.contingencies) && table_.can_have_terms(amendment.contingencies)) {
         restored.push_back(amendment.contingencies);
       }
     }
     std::vector<ContingencySet> miscounted;
-    std::ranges::set_difference(find_miscounted_triples(pairs), restored,
+    std::ranges::set_difference(find_miscounted_triples(pairs),
+                                merge_unique<ContingencySet>({named, restored}),
                                 std::back_inserter(miscounted));
     verify_cases(miscounted, true);
     // The search that found them has applied the budgets.

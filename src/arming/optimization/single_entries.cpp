@@ -28,6 +28,8 @@ constexpr double max_checked_ratio = 1.05;
 /// The bounds on a kept entry are weighed in journal/kept-plan.md. It may cost this much more than
 /// a new plan.
 constexpr double max_kept_cost_ratio = 1.03;
+/// It is repaired once it uses this share of a gap between target and limit, which its pairs need.
+constexpr float max_used_gap_share = 0.5F;
 /// It is trimmed once that saves this share of its load.
 constexpr double min_saving_share = 0.02;
 /// It is compared with a new plan at once if more than this share of its load changes.
@@ -221,7 +223,7 @@ void assess_single(const OutageModel& outages, const ShedOrder& order, const Out
 }
 
 /// Adds to an entry that falls short of the goal, and trims one that exceeds it. Returns false, and
-/// changes nothing, if no addition secures it.
+/// changes nothing, if it stays short of the goal.
 bool adjust_kept_entry(const OutageModel& outages, const ShedOrder& order, const Outage& outage,
                        const SingleGoal& goal, SingleEntry& entry) {
   const double load_mw = order.compute_load_mw(entry.shed.members);
@@ -232,8 +234,10 @@ bool adjust_kept_entry(const OutageModel& outages, const ShedOrder& order, const
       return compute_slack_mw(order, requirement, shed.members) >= -ShedPlan::max_shortfall_mw;
     });
   };
-  if (load_mw >= goal.deficit_mw && meets_requirements(entry.shed) &&
-      !search.find_overload(outage, entry.shed)) {
+  const bool is_covered = load_mw >= goal.deficit_mw && meets_requirements(entry.shed);
+  const FlowVector thresholds = targets.array() + max_used_gap_share * (1 - targets.array());
+  if (is_covered &&
+      !search.find_excess(outage, entry.shed.members, entry.shed.effect, thresholds, {})) {
     trim_shed(outages, order, outage,
               {targets, goal.deficit_mw, goal.requirements, min_saving_share * load_mw}, entry.plan,
               entry.shed);
@@ -252,7 +256,7 @@ bool adjust_kept_entry(const OutageModel& outages, const ShedOrder& order, const
                     shed);
   if (added.has_shortfall() || search.find_overload(outage, shed) ||
       order.compute_load_mw(shed.members) < goal.deficit_mw - ShedPlan::max_shortfall_mw) {
-    return false;
+    return is_covered && !search.find_overload(outage, entry.shed);
   }
   entry.shed = std::move(shed);
   entry.plan.ranks = merge_unique<Rank>({entry.plan.ranks, added.ranks});

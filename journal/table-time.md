@@ -1,5 +1,7 @@
 # The time of a table on large grids
 
+[The kept plan](kept-plan.md) continues this, and replaces what it says about overdue tables.
+
 ## Problem
 
 A table must be ready 1.4 s after its snapshot. In a running cluster it took 2.2 s at the growth size

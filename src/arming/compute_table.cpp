@@ -24,6 +24,10 @@ namespace {
 
 /// Below this load a feeder is not worth a trip, and may be about to export.
 constexpr double min_feeder_mw = 0.001;
+/// With more contingencies, the budgets of a complete search let it amend under 1% of the triples.
+/// The background then leaves it out if it takes more than max_background_work_count.
+constexpr std::size_t max_fully_searched_count = 550;
+constexpr std::uint64_t max_background_work_count = 3'000'000;
 
 std::vector<std::uint32_t> list_overloaded_branches(const ContingencyDetails& single) {
   std::vector<std::uint32_t> branches(single.overloads.size());
@@ -436,7 +440,11 @@ std::shared_ptr<const TriplePlan> search_triple_plan(const GridModel& model,
                                                      ComputeOptions options) {
   TablePlan plan;
   options.next_plan = &plan;
-  options.max_triple_work_count = UINT64_MAX;
+  options.max_triple_work_count = model.contingencies.size() <= max_fully_searched_count
+                                      ? UINT64_MAX
+                                      : max_background_work_count;
+  options.kept_triples = nullptr;
+  options.amends_coupled_triples = true;
   compute_table(model, snapshot, settings, options);
   return plan.triples;
 }

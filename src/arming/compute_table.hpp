@@ -53,6 +53,8 @@ struct ComputeOptions {
   /// From an earlier search, or null. A table that verifies no triples has its amendments and
   /// alarms.
   const TriplePlan* kept_triples = nullptr;
+  /// In place of those, it checks and amends the closely coupled triples.
+  bool amends_coupled_triples = false;
 
   std::span<const double> get_ac_limits_mw() const {
     return ac_corrections == nullptr ? std::span<const double>{} : ac_corrections->branch_limits_mw;
@@ -73,8 +75,8 @@ ComputedTable compute_table(const GridModel& model, const GridSnapshot& snapshot
 UnitCandidates search_unit_candidates(const GridModel& model, const GridSnapshot& snapshot,
                                       const Settings& settings, const ComputeOptions& options = {});
 
-/// The search for triples that a table has deferred, with no bound on its work. options.kept_plan
-/// should be that table's plan. Null if it has no triples.
+/// The search for triples that a table has deferred. On the largest grids it covers only the
+/// closely coupled ones. options.kept_plan should be that table's plan. Null if it has no triples.
 std::shared_ptr<const TriplePlan> search_triple_plan(const GridModel& model,
                                                      const GridSnapshot& snapshot,
                                                      const Settings& settings,

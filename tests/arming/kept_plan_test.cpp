@@ -189,6 +189,15 @@ TEST_F(KeptPlanTest, TableThatDefersItsTriplesSecuresNearlyAllOfTheSearchAndClai
   EXPECT_LT(10 * insecure_count, earlier_insecure_count);
 }
 
+TEST_F(KeptPlanTest, SearchOfTheCoupledTriplesAmendsThemAsACompleteOneDoes) {
+  const auto complete = search_triple_plan(model, snapshot, settings, {});
+  compute_next({.max_triple_work_count = 0, .amends_coupled_triples = true});
+  const std::vector<KeptAmendment>& coupled = plan->triples->amendments;
+  EXPECT_GT(coupled.size(), complete->amendments.size() / 10);
+  EXPECT_TRUE(std::ranges::includes(complete->amendments, coupled, {},
+                                    &KeptAmendment::contingencies, &KeptAmendment::contingencies));
+}
+
 // A large meshed grid defers them in every table, and a proof holds only for its own snapshot.
 TEST_F(KeptPlanTest, TableAfterTheBackgroundSearchVerifiesItsTriples) {
   compute_next({.max_triple_work_count = 0});

@@ -1,5 +1,9 @@
 #include "arming/analysis/case_verifier.hpp"
 
+#include <utility>
+
+#include "arming/sort_unique.hpp"
+
 namespace ras {
 namespace {
 
@@ -93,6 +97,11 @@ bool CaseVerifier::is_entry_secure(const ContingencySet& contingencies) {
           !search_.find_overload(Outage(outages, contingencies), entry_.shed));
 }
 
+bool CaseVerifier::has_secure_flows(const ContingencySet& contingencies) {
+  table_.compute_members(contingencies, entry_);
+  return is_entry_secure(contingencies);
+}
+
 bool CaseVerifier::try_kept_amendment(const KeptAmendment& kept, double max_shed_mw,
                                       VerificationResults& results) {
   table_.compute_members(kept.contingencies, entry_);
@@ -102,6 +111,18 @@ bool CaseVerifier::try_kept_amendment(const KeptAmendment& kept, double max_shed
   }
   results.amendments.push_back(std::move(*amendment));
   return true;
+}
+
+bool CaseVerifier::try_relief_lists(const ContingencySet& pair, double max_shed_mw,
+                                    VerificationResults& results) {
+  VerificationResults attempt;
+  const bool can_optimize = std::exchange(remedies_.can_optimize, false);
+  const bool is_secure = verify_case(pair, max_shed_mw, attempt);
+  remedies_.can_optimize = can_optimize;
+  if (is_secure) {
+    append(results.amendments, attempt.amendments);
+  }
+  return is_secure;
 }
 
 void CaseVerifier::keep_insecure_pair(const ContingencySet& pair, const KeptAmendment* kept,
@@ -217,7 +238,7 @@ bool CaseVerifier::secure_branches(const Outage& real_outage, const ContingencyS
                                    VerificationResults& results) {
   const OutageModel& outages = table_.get_outages();
   table_.compute_members(contingencies, entry_);
-  // A triple is checked only once it is known to fall short.
+  // A search has found most triples to fall short, and their balance needs the whole effect.
   if (contingencies.size() == 2 && passes_screen(real_outage, contingencies)) {
     return true;
   }
@@ -308,7 +329,11 @@ bool CaseVerifier::amend_entry(const Outage& outage, const ContingencySet& conti
     return true;
   }
   table_.compute_entry(contingencies, entry_);
-  if (!remedies_.can_optimize || remedies_.overdue_token.stop_requested()) {
+  if (!remedies_.can_optimize) {
+    return false;
+  }
+  if (remedies_.overdue_token.stop_requested()) {
+    results.postponed_cases.push_back(contingencies);
     return false;
   }
   ++results.optimization_count;

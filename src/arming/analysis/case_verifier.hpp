@@ -13,6 +13,8 @@ struct VerificationResults {
   std::vector<Amendment> amendments;
   /// Insecure even with its amendment.
   std::vector<ContingencySet> insecure_cases;
+  /// Those of insecure_cases that got no linear program, because the calculation was overdue.
+  std::vector<ContingencySet> postponed_cases;
   std::size_t optimization_count = 0;
 };
 
@@ -43,12 +45,18 @@ class CaseVerifier {
   /// Gives a pair its kept amendment and returns true, if that secures it within max_shed_mw.
   bool try_kept_amendment(const KeptAmendment& kept, double max_shed_mw,
                           VerificationResults& results);
+  /// verify_case with no linear program. It changes nothing unless the pair is then secure.
+  bool try_relief_lists(const ContingencySet& pair, double max_shed_mw,
+                        VerificationResults& results);
   /// Leaves a pair insecure, with the partial relief of kept, which may be null.
   void keep_insecure_pair(const ContingencySet& pair, const KeptAmendment* kept, double max_shed_mw,
                           VerificationResults& results);
   /// Gives a triple its kept amendment, within max_shed_mw, and completes its balance. Its flows
   /// are not verified.
   void restore_triple(const KeptAmendment& kept, double max_shed_mw, VerificationResults& results);
+
+  /// Whether the set's flows are secure with no amendment of its own.
+  bool has_secure_flows(const ContingencySet& contingencies);
 
  private:
   /// Adds the feeders of kept to the members of entry_, but not to its effect. Returns nullopt,

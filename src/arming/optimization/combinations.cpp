@@ -94,7 +94,9 @@ class CombinationSearch {
     }
     amendments_.clear();
     const bool has_triples = search_triples(pairs);
-    if (!has_triples) {
+    if (!has_triples && options_.amends_coupled_triples) {
+      amend_coupled_triples(pairs);
+    } else if (!has_triples) {
       restore_triples(pairs);
     }
     if (options_.next_plan != nullptr) {
@@ -127,26 +129,30 @@ class CombinationSearch {
               if (kept != nullptr && verifier.try_kept_amendment(*kept, max_shed_mw, results)) {
                 return;
               }
-            } else if (kept_.is_steady) {
-              return verifier.keep_insecure_pair(pair, kept, max_shed_mw, results);
+            } else {
+              if (kept_.is_steady || !verifier.try_relief_lists(pair, max_shed_mw, results)) {
+                verifier.keep_insecure_pair(pair, kept, max_shed_mw, results);
+              }
+              return;
             }
           }
           verifier.verify_case(pair, max_shed_mw, results);
         });
   }
 
-  void store_pairs(TablePlan& plan) const {
+  void store_pairs(TablePlan& plan) {
     for (const Amendment& amendment : amendments_) {
       if (table_.get_amended_load_mw(amendment.contingencies) > 0) {
         plan.pair_amendments.push_back(keep_amendment(table_.get_order(), amendment));
       }
     }
-    // An overdue table has not tried to secure all of them.
-    if (!options_.overdue_token.stop_requested()) {
-      std::ranges::copy_if(summary_.insecure_cases, std::back_inserter(plan.insecure_pairs),
-                           [](const ContingencySet& set) { return set.size() == 2; });
-      sort_unique(plan.insecure_pairs);
-    }
+    sort_unique(postponed_cases_);
+    std::ranges::copy_if(summary_.insecure_cases, std::back_inserter(plan.insecure_pairs),
+                         [&](const ContingencySet& set) {
+                           return set.size() == 2 &&
+                                  !std::ranges::binary_search(postponed_cases_, set);
+                         });
+    sort_unique(plan.insecure_pairs);
   }
 
   /// Returns false, and leaves the table as it is, if the search takes too much work or time.
@@ -186,7 +192,10 @@ class CombinationSearch {
     const auto earlier_count = std::ssize(summary_.insecure_cases);
     std::erase_if(selected, [](const ContingencySet& set) { return set.size() < 3; });
     if (selected.size() > get_budget(max_selected_triple_count)) {
-      selected = select_coupled_triples(selected, pairs);
+      std::vector<ContingencySet> coupled;
+      std::ranges::set_intersection(selected, list_coupled_triples(pairs),
+                                    std::back_inserter(coupled));
+      selected = std::move(coupled);
     }
     verify_cases(selected);
     std::vector<ContingencySet> miscounted;
@@ -204,6 +213,35 @@ class CombinationSearch {
       store_triples(std::span(summary_.insecure_cases).subspan(earlier_count), plan);
     }
     std::ranges::set_difference(insecure, selected, std::back_inserter(summary_.insecure_cases));
+  }
+
+  /// A complete search of such a grid finds so many insecure triples that it amends only these.
+  void amend_coupled_triples(const std::vector<ContingencySet>& pairs) {
+    std::vector<ContingencySet> triples = list_coupled_triples(pairs);
+    std::erase_if(triples, [&](const ContingencySet& triple) { return !is_in_scope(triple); });
+    const auto earlier_count = std::ssize(summary_.insecure_cases);
+    process_cases(
+        triples, false,
+        [&](CaseVerifier& verifier, const ContingencySet& triple, VerificationResults& results) {
+          if (!options_.overdue_token.stop_requested() && !verifier.has_secure_flows(triple)) {
+            verifier.verify_case(triple, compute_max_shed_mw(triple), results);
+          }
+        });
+    if (options_.next_plan != nullptr) {
+      auto plan = std::make_shared<TriplePlan>(TriplePlan{.work_count = UINT64_MAX});
+      store_triples(std::span(summary_.insecure_cases).subspan(earlier_count), *plan);
+      options_.next_plan->triples = std::move(plan);
+    }
+  }
+
+  /// Whether no member and no pair of the triple is alarmed already.
+  bool is_in_scope(const ContingencySet& triple) const {
+    return std::ranges::all_of(
+               triple,
+               [&](ContingencyId id) { return std::ranges::binary_search(participants_, id); }) &&
+           std::ranges::none_of(list_pairs(triple), [&](const ContingencySet& pair) {
+             return insecure_pairs_.contains(pair[0], pair[1]);
+           });
   }
 
   /// Each table completes the balance itself, so only the amendments for branches are kept.
@@ -229,16 +267,8 @@ class CombinationSearch {
   void restore_triples(const std::vector<ContingencySet>& pairs) {
     static const TriplePlan no_plan;
     const TriplePlan& kept = options_.kept_triples != nullptr ? *options_.kept_triples : no_plan;
-    std::vector<bool> is_participant(table_.get_singles().size());
-    std::ranges::for_each(participants_, [&](ContingencyId id) { is_participant[id] = true; });
-    const auto is_in_scope = [&](const ContingencySet& triple) {
-      return std::ranges::all_of(triple, [&](ContingencyId id) { return is_participant[id]; }) &&
-             std::ranges::none_of(list_pairs(triple), [&](const ContingencySet& pair) {
-               return insecure_pairs_.contains(pair[0], pair[1]);
-             });
-    };
     std::vector<ContingencySet> named = list_named_triples(model_);
-    std::erase_if(named, std::not_fn(is_in_scope));
+    std::erase_if(named, [&](const ContingencySet& triple) { return !is_in_scope(triple); });
     verify_cases(named);
     const auto is_kept = [&](const ContingencySet& triple) {
       return is_in_scope(triple) && !std::ranges::binary_search(named, triple);
@@ -370,6 +400,7 @@ class CombinationSearch {
       }
     }
     append(summary_.insecure_cases, insecure_cases);
+    append(postponed_cases_, results.postponed_cases);
     optimization_count_ += results.optimization_count;
   }
 
@@ -391,17 +422,13 @@ class CombinationSearch {
     return merge_unique(pairs);
   }
 
-  /// Both lists, and the result, are in ascending order.
-  std::vector<ContingencySet> select_coupled_triples(
-      const std::vector<ContingencySet>& triples,
+  /// dependent_pairs and the result are in ascending order.
+  std::vector<ContingencySet> list_coupled_triples(
       const std::vector<ContingencySet>& dependent_pairs) const {
-    const auto coupled = merge_unique<ContingencySet>(
+    return merge_unique<ContingencySet>(
         {list_close_triples(model_, table_.get_outages(), participants_, dependent_pairs,
                             thread_count_),
          list_supply_triples(table_.get_common(), participants_), list_named_triples(model_)});
-    std::vector<ContingencySet> selected;
-    std::ranges::set_intersection(triples, coupled, std::back_inserter(selected));
-    return selected;
   }
 
   /// Of the triples that are not verified. Both lists, and the result, are in ascending order.
@@ -429,6 +456,7 @@ class CombinationSearch {
   const KeptSingles& kept_;
   /// Of the pairs, and then of the triples.
   std::vector<Amendment> amendments_;
+  std::vector<ContingencySet> postponed_cases_;
   VerificationSummary& summary_;
   PairSet insecure_pairs_;
   BlockNorms norms_{table_};
@@ -505,7 +533,10 @@ VerificationSummary secure_table(const GridModel& model, DraftTable& table,
       summary.is_overdue = options.overdue_token.stop_requested();
       append(summary.insecure_cases, list_miscounted_deficits(table, participants));
       if (const UnitTrips* const trips = table.get_outages().get_unit_trips()) {
-        append(summary.insecure_cases, trips->list_sets_above_cap(participants));
+        // The cap keeps the frequency secure, so an unverified triple needs no alarm.
+        std::ranges::copy_if(
+            trips->list_sets_above_cap(participants), std::back_inserter(summary.insecure_cases),
+            [&](const ContingencySet& set) { return set.size() <= summary.max_verified_size; });
       }
     }
   }

@@ -149,7 +149,8 @@ void report_table(const GridModel& model, const Settings& settings, const FlowSo
   if (const auto alarm = std::ranges::find(details.alarms, ArmingAlarmKind::insecure_combination,
                                            &ArmingAlarm::kind);
       summary.is_overdue && alarm != details.alarms.end()) {
-    alarm->detail += "; the calculation was overdue, and alarmed the sets that it had not verified";
+    alarm->detail +=
+        "; the calculation was overdue, and alarmed the sets that it had no time to correct";
   }
   details.alarmed_cases = CaseList(alarmed_cases);
   details.verified_case_count = summary.case_count;

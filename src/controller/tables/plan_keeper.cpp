@@ -47,7 +47,7 @@ std::shared_ptr<const TablePlan> CommittedPlan::extract_plan() const {
 
 bool PlanKeeper::Search::try_start(TimePoint now) {
   // The time can have been stepped back.
-  if (is_running || (!is_outdated && now >= started_at && now < due_at)) {
+  if (is_running || (now >= started_at && now < (is_outdated ? allowed_at : due_at))) {
     return false;
   }
   *this = {.is_running = true, .started_at = now, .is_outdated = false};
@@ -60,6 +60,10 @@ KeptPlans PlanKeeper::get_plans(TimePoint snapshot_time) const {
     plans.plan.reset();
   }
   return plans;
+}
+
+bool PlanKeeper::defers_triples() const {
+  return plans_.triples && plans_.triples->work_count > max_prompt_triple_work_count;
 }
 
 std::vector<Computation> PlanKeeper::handle_table(const ComputationResult& result,
@@ -148,6 +152,10 @@ void PlanKeeper::handle_search(ComputationResult result, TimePoint now) {
                   std::max(min_search_interval, max_duty_divisor * (now - search.started_at));
   if (search.stop_source.stop_requested()) {
     return;
+  }
+  // While the grid keeps changing, the triples take at most a third of the time.
+  if (result.kind == ComputationKind::triple_search) {
+    search.allowed_at = now + 2 * (now - search.started_at);
   }
   if (result.unit_candidates) {
     plans_.unit_candidates = std::move(result.unit_candidates);

@@ -44,6 +44,8 @@ class PlanKeeper {
 
   /// With no plan until the first table, or if the last one is older than a table's life.
   KeptPlans get_plans(TimePoint snapshot_time) const;
+  /// Whether the tables leave the triples to the background, however much time they have.
+  bool defers_triples() const;
   /// Keeps the plan of the leader's table, and returns the searches that are due.
   std::vector<Computation> handle_table(const ComputationResult& result, const TableInputs& inputs);
   void handle_search(ComputationResult result, TimePoint now);
@@ -56,7 +58,8 @@ class PlanKeeper {
   struct Search {
     bool is_running = false;
     TimePoint started_at{};
-    /// Of the next periodic search.
+    /// Of the next search after a change, and of the next periodic one.
+    TimePoint allowed_at{};
     TimePoint due_at{};
     /// Whether more than drift has changed since the last one started.
     bool is_outdated = true;

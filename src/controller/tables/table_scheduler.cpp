@@ -30,6 +30,10 @@ constexpr Duration min_snapshot_lead = 600ms;
 Duration get_proposal_lead() {
   return timing::table_period * 11 / 20;
 }
+/// From the snapshot. The table of a large grid takes longer to finish and to encode.
+Duration get_overdue_time(bool is_large_grid) {
+  return timing::snapshot_lead * (is_large_grid ? 3 : 4) / 7;
+}
 /// Leaves time for an election and a new leader's table within the life of the previous one.
 Duration get_min_stall_time() {
   return timing::table_life / 4;
@@ -208,7 +212,7 @@ void TableScheduler::advance(bool has_good_inputs, TimePoint now) {
   }
   // An overdue table holds every event and ages the one in use, so it is finished with what it has.
   if (is_computing_table_ &&
-      now - slot_.snapshot_time >= timing::snapshot_lead - min_snapshot_lead) {
+      now - slot_.snapshot_time >= get_overdue_time(plan_keeper_.defers_triples())) {
     overdue_source_.request_stop();
   }
   compare_with_leader();

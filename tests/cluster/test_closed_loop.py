@@ -44,7 +44,8 @@ def test_a_fall_of_the_load_that_no_table_has_seen_is_made_up(tmp_path):
         tmp_path,
         8,
         make_step(2.2, "step_load", percent=-10),
-        make_step(3.6, "trip", select="largest", count=3),
+        # The step starts an urgent table, which is in force after about 1 s.
+        make_step(2.8, "trip", select="largest", count=3),
     )
     assert records.find_trips(cause="makeup")
     check_entry_is_shed(records)

@@ -15,6 +15,7 @@ from cluster_support import (
 from host_starvation import DeadlineError
 
 FIRST_STAGE_HZ = 48.8
+MAX_REAL_DURATION_S = 60
 
 
 def get_entry(records, index):
@@ -242,7 +243,10 @@ def check_scenario(name, records):
 
 
 def needs_processes(name):
-    """Two scenarios cover all that only real processes add to unit trips."""
+    """Two scenarios cover all that only real processes add to unit trips. Those of ten minutes
+    are too long for the test suite."""
+    if load_scenario(name)["duration_s"] > MAX_REAL_DURATION_S:
+        return False
     return not name.startswith("units/") or name in ("units/jammed_unit", "units/leader_killed")
 
 

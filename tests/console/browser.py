@@ -5,7 +5,7 @@ import shutil
 
 from cluster_support import wait_until
 from selenium import webdriver
-from selenium.common.exceptions import WebDriverException
+from selenium.common.exceptions import StaleElementReferenceException, WebDriverException
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 
@@ -51,7 +51,16 @@ class Console:
         return self.retry_until(lambda: self.driver.find_element(By.CSS_SELECTOR, selector))
 
     def get_text(self, selector="main"):
-        return self.driver.find_element(By.CSS_SELECTOR, selector).text
+        """Raises NoSuchElementException if nothing matches the selector."""
+
+        def read_text():
+            try:
+                return [self.driver.find_element(By.CSS_SELECTOR, selector).text]
+            except StaleElementReferenceException:
+                # The page was redrawn between the two commands.
+                return None
+
+        return wait_until(read_text, timeout_s=60)[0]
 
     def wait_for_text(self, text, selector="main"):
         self.retry_until(lambda: text in self.get_text(selector))

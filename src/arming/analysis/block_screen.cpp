@@ -5,7 +5,7 @@
 namespace ras {
 namespace {
 
-constexpr Eigen::Index block_size = BlockNorms::block_size;
+constexpr Eigen::Index rows_per_block = BlockNorms::block_size;
 /// As fractions of a limit. The screen leaves a closer case to the power flow, which rounds
 /// differently.
 constexpr float screen_tolerance = 1e-5F;
@@ -29,18 +29,19 @@ BlockNorms::BlockNorms(const DraftTable& table)
   const Eigen::ArrayXf spares =
       1 - min_spare_capacity / 10 - outages.get_base_flows().array().abs() - max_margins_;
   scales_ = spares.max(min_spare_capacity).inverse();
-  tight_blocks_.resize(count / block_size);
+  tight_blocks_.resize(count / rows_per_block);
   for (Eigen::Index block = 0; block < tight_blocks_.size(); ++block) {
     tight_blocks_[block] =
-        spares.segment<block_size>(block * block_size).minCoeff() < min_spare_capacity ? 1 : 0;
+        spares.segment<rows_per_block>(block * rows_per_block).minCoeff() < min_spare_capacity ? 1
+                                                                                               : 0;
   }
 }
 
 BlockNorms::Operand BlockNorms::make_operand(const float* values, CachedNorms& cached) const {
   std::call_once(cached.compute_flag, [&] {
-    using Blocks = Eigen::Array<float, block_size, Eigen::Dynamic>;
-    cached.norms = (Blocks::Map(values, block_size, get_block_count()).abs() *
-                    Blocks::Map(scales_.data(), block_size, get_block_count()))
+    using Blocks = Eigen::Array<float, rows_per_block, Eigen::Dynamic>;
+    cached.norms = (Blocks::Map(values, rows_per_block, get_block_count()).abs() *
+                    Blocks::Map(scales_.data(), rows_per_block, get_block_count()))
                        .colwise()
                        .maxCoeff();
   });
@@ -158,8 +159,8 @@ void BlockScreen::list_suspect_rows() {
   run_vectorized([&, operands = std::span<const WeightedOperand>(operands_),
                   base = base_flows.data(), max_margins = norms_.get_max_margins().data()] {
     const auto evaluate_rows = [&](Eigen::Index begin, auto size) {
-      std::array<float, block_size> flow_block{};
-      std::array<float, block_size> margin_block{};
+      std::array<float, rows_per_block> flow_block{};
+      std::array<float, rows_per_block> margin_block{};
       float* const flows = flow_block.data();
       float* const margins = margin_block.data();
       for (const WeightedOperand& item : operands) {
@@ -184,9 +185,9 @@ void BlockScreen::list_suspect_rows() {
       }
     };
     for (const Eigen::Index block : open_blocks_) {
-      evaluate_rows(block * block_size, std::integral_constant<Eigen::Index, block_size>{});
+      evaluate_rows(block * rows_per_block, std::integral_constant<Eigen::Index, rows_per_block>{});
     }
-    evaluate_rows(norms_.get_block_count() * block_size, base_flows.size() % block_size);
+    evaluate_rows(norms_.get_block_count() * rows_per_block, base_flows.size() % rows_per_block);
   });
 }
 

@@ -8,7 +8,11 @@ namespace ras::sim {
 
 FetchedTable::FetchedTable(ArmingTable content) : table(std::move(content)) {
   for (ContingencyId id = 0; id < table.common.contingencies.size(); ++id) {
-    entries.push_back(get_entry(table, std::array{id}));
+    auto& entry = entries.emplace_back(get_entry(table, std::array{id}));
+    // The selection only counts and compares targets, so a unit takes a number beyond the feeders'.
+    for (const UnitId unit : get_unit_entry(table.common, std::array{id})) {
+      entry.push_back(table.common.feeder_count + get_generator_index(unit));
+    }
   }
 }
 
@@ -90,6 +94,10 @@ std::set<SubstationId> TripPlanner::find_target_substations(
     std::set<SubstationId> substations;
     for (const FeederId feeder : feeders) {
       substations.insert(grid_.get_feeder_substation(feeder));
+    }
+    for (const UnitId unit :
+         get_unit_entry(inputs_.get_active_table().table.common, reservation_->contingencies)) {
+      substations.insert(grid_.buses[grid_.generators[get_generator_index(unit)].bus].substation);
     }
     return substations;
   }

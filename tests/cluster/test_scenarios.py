@@ -37,6 +37,7 @@ def check_unit_replacement(records):
     assert (table_trip["cause"], table_trip["operated"]) == ("table", False)
     (replacement,) = records.find_records("actuators", cause="makeup", operated=True)
     assert replacement["time_us"] - table_trip["time_us"] <= 3_000_000
+    assert records.find_records("episodes")[-1]["event_commanded_by"][-1] == table_trip["event_id"]
 
 
 def check_no_makeup(records):

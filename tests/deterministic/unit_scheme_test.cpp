@@ -31,18 +31,17 @@ TEST(UnitScheme, FalseEventKeepsTheFrequencyWithinItsLimits) {
   EXPECT_THAT(outcome.shed_mw, testing::ElementsAre(testing::Key("table")));
 }
 
-// In some of the seeds, the second plant hears its own line before the earlier one.
+// The first copies of the earlier event are dropped, so the second plant hears its own line first.
 TEST(UnitScheme, SimultaneousLinesStayWithinTheCapInAnyOrderOfArrival) {
-  for (int seed = 1; seed <= 6; ++seed) {
-    const SimulatedRun run = simulate_plants(fmt::format(R"(
-        duration_s = 7
-        seed = {}
-        step = [{{at_s = 5, action = "trip", contingencies = [10, 15], offsets_ms = [0, 15]}}])",
-                                                         seed),
-                                             60);
-    EXPECT_THAT(run.findings.violations, IsEmpty()) << "seed " << seed;
-    EXPECT_EQ(run.findings.physical_outcome.unit_trip_count, 1) << "seed " << seed;
-  }
+  const SimulatedRun run = simulate_plants(R"(
+      duration_s = 7
+      network = {delay_ms = [5, 10]}
+      step = [{at_s = 4.999, action = "partition", nodes = "detectors"},
+              {at_s = 5, action = "trip", contingencies = [10, 15], offsets_ms = [0, 18]},
+              {at_s = 5.017, action = "heal"}])",
+                                           60);
+  EXPECT_THAT(run.findings.violations, IsEmpty());
+  EXPECT_EQ(run.findings.physical_outcome.unit_trip_count, 1);
 }
 
 // The snapshot at 4.6 s is between the line's event and its unit's report.
@@ -55,6 +54,13 @@ TEST(UnitScheme, TableThatCoversOnlyTheLineDoesNotShedForItsUnit) {
   const nlohmann::json& episode = run.records["episodes"].back();
   EXPECT_EQ(episode.at("event_commanded_by"), nlohmann::json({"10-1", nullptr}));
   EXPECT_EQ(run.findings.physical_outcome.unit_trip_count, 2);
+}
+
+TEST(UnitScheme, ScenarioSelectsALineWhoseEntryHasOnlyAUnit) {
+  SimulatedRun run = simulate_plants(R"(
+      duration_s = 5
+      step = [{at_s = 4, action = "trip", select = "largest", count = 12}])");
+  EXPECT_THAT(run.records["steps"].at(0).at("contingencies"), testing::Contains(10));
 }
 
 TEST(UnitScheme, PlantThatIsNotHeardIsNotReliedOn) {

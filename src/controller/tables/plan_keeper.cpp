@@ -1,5 +1,7 @@
 #include "controller/tables/plan_keeper.hpp"
 
+#include <utility>
+
 #include "arming/ac/ac_check.hpp"
 #include "arming/table_plan.hpp"
 #include "arming/units/unit_availability.hpp"
@@ -100,9 +102,7 @@ std::vector<Computation> PlanKeeper::handle_table(const ComputationResult& resul
 bool PlanKeeper::has_more_units(const TableInputs& inputs, const Settings& settings) {
   const UnitSet earlier_units =
       std::exchange(usable_units_, list_usable_units(inputs.model, *inputs.snapshot, settings));
-  const double earlier_cap_mw =
-      std::exchange(free_cap_mw_, compute_free_cap_mw(inputs.model, *inputs.snapshot));
-  return free_cap_mw_ > earlier_cap_mw || !std::ranges::includes(earlier_units, usable_units_);
+  return !std::ranges::includes(earlier_units, usable_units_);
 }
 
 Computation PlanKeeper::make_unit_search(const TableInputs& inputs) const {

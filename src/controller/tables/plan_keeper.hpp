@@ -69,7 +69,7 @@ class PlanKeeper {
     bool try_start(TimePoint now);
   };
 
-  /// Whether this table has a unit or a part of the cap that the previous table lacked.
+  /// Whether this table can use a unit that the previous one could not.
   bool has_more_units(const TableInputs& inputs, const Settings& settings);
   Computation make_unit_search(const TableInputs& inputs) const;
   Computation make_triple_search(const TableInputs& inputs, const TableDetails& details) const;
@@ -77,7 +77,6 @@ class PlanKeeper {
   KeptPlans plans_;
   TimePoint plan_time_{};
   UnitSet usable_units_;
-  double free_cap_mw_ = 0;
   Search unit_search_;
   Search triple_search_;
 };

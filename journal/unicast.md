@@ -51,6 +51,16 @@ emulator's delays. It needs 39% of the substations, as the three largest events 
 | 7,500; 5 to 80 ms; 100 | 92.4; 0.006 | 81.1; under 0.00001 | 88.6; 0.00001 | 79.8; under 0.00001 |
 | 1,200; 80 ms; 10 | 102.7; 105 | the same | 95.8; 2.4 | the same |
 
+On real processes, seven runs at rated size with 10 and 2 Mbit/s gave these. The build before had 81 late trips in its one run, the slowest at 219 ms.
+
+| build | runs | result |
+| --- | --- | --- |
+| First | 2 | One passed. The other had 803 late trips; see [unicast-tables.md](unicast-tables.md#what-i-got-wrong). |
+| Substations' tables first, fewer timed probes, and a faster emulator | 2 | No late trip. In one, 2,071 reports were late, at up to 279 ms. That is the size of one episode at one controller. I did not find the cause; release 0.2 had 461 at 236 ms. |
+| With leases | 3 | All passed. In one a table was 1.1 s late, and the frequency loop shed 462 MW. |
+
+With every path at 80 ms, the model expects 0.0001 late substations at a size of 600. The one real run had one, by 0.8 ms. The model omits the bitmap of a held event and the detector's own processing.
+
 ### The order
 
 A copy's priority is 10 ms for each rank, less its path's delay. A first model compared these at rated size, with 116 bytes:

@@ -45,6 +45,15 @@ they first filled, clearing pages took 19% of the host.
 | Drop tables sooner | Only those past their life could go, and a carried event can still need them. |
 | **Keep the replaced ones as fragments, beyond 2 MB on a substation and 6 MB on a detector** | Kept. The rated size without units is within those limits. |
 
+The decoder also expanded each section to 64-bit values, which took more than the table. It now reads them in place, at about the same speed. This is the heap of one store
+after 20 tables of that grid, in MB:
+
+| | substation in the largest zone | detector |
+| --- | --- | --- |
+| Before | 18.1 | 33.7 |
+| Replaced tables as fragments | 8.2 | 16.1 |
+| That, and reading in place | 5.6 | 13.1 |
+
 The price is a decoding on the trip path, of about 1 ms on a substation and 4 to 6 ms on a detector at that size. It arises only if an event names a table that was replaced a period ago, or
 lists it as a candidate, as when a site has been silent for several seconds. The tables of logged events stay decoded, so a storm does not pay it. An early trip looks at the named table first, and so decodes the
 others only at a substation that has something to trip.

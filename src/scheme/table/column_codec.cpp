@@ -22,9 +22,11 @@ struct EncodedSection {
 /// and the library's object tree would be over half of that cost.
 class IntegerParser {
  public:
-  explicit IntegerParser(ByteView bytes) : next_(bytes.data()), end_(bytes.data() + bytes.size()) {}
+  explicit IntegerParser(ByteView bytes)
+      : begin_(bytes.data()), next_(bytes.data()), end_(bytes.data() + bytes.size()) {}
 
   bool is_complete() const { return is_valid_ && next_ == end_; }
+  std::size_t get_offset() const { return static_cast<std::size_t>(next_ - begin_); }
 
   /// At most the number of bytes that remain; 0 after a failure.
   std::size_t read_array_size() {
@@ -81,6 +83,7 @@ class IntegerParser {
     return static_cast<Integer>(value);
   }
 
+  const std::uint8_t* begin_;
   const std::uint8_t* next_;
   const std::uint8_t* end_;
   bool is_valid_ = true;
@@ -93,9 +96,9 @@ Bytes encode_columns(const Columns& columns, std::uint32_t format_version) {
 }
 
 ColumnReader::ColumnReader(ByteView bytes, std::initializer_list<std::size_t> column_counts)
-    : columns_(std::max(column_counts)) {
-  const Bytes content = decompress_bytes(bytes, max_section_size).value_or(Bytes{});
-  IntegerParser parser(content);
+    : columns_(std::max(column_counts)),
+      content_(decompress_bytes(bytes, max_section_size).value_or(Bytes{})) {
+  IntegerParser parser(content_);
   if (parser.read_array_size() != 2) {
     return;
   }
@@ -105,17 +108,23 @@ ColumnReader::ColumnReader(ByteView bytes, std::initializer_list<std::size_t> co
       column_count != std::data(column_counts)[format_version - 1]) {
     return;
   }
-  // Each value takes at least one byte.
-  values_.reserve(content.size());
   for (Column& column : std::span(columns_).first(column_count)) {
     const std::size_t size = parser.read_array_size();
-    column = {values_.size(), values_.size() + size, static_cast<std::int64_t>(size)};
+    const std::size_t begin = parser.get_offset();
     for (std::size_t index = 0; index < size; ++index) {
-      values_.push_back(parser.read_integer());
+      parser.read_integer();
     }
+    column = {begin, parser.get_offset(), static_cast<std::int64_t>(size)};
   }
   is_valid_ = parser.is_complete();
   format_version_ = is_valid_ ? static_cast<std::uint32_t>(format_version) : 0;
+}
+
+std::int64_t ColumnReader::take_wide_value(Column& column) const {
+  IntegerParser parser(ByteView(content_).subspan(column.next));
+  const std::int64_t value = parser.read_integer();
+  column.next += parser.get_offset();
+  return value;
 }
 
 std::size_t ColumnReader::read_count(std::size_t column, std::size_t item_column) {

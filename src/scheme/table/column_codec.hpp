@@ -28,7 +28,7 @@ class ColumnReader {
                      std::int64_t end = std::int64_t{1} << 32) {
     Column& source = columns_[column];
     if (is_valid_ && source.next < source.end) {
-      const std::int64_t difference = values_[source.next++];
+      const std::int64_t difference = take_value(source);
       if (difference >= minimum - base && difference < end - base) {
         return static_cast<std::uint32_t>(base + difference);
       }
@@ -47,15 +47,29 @@ class ColumnReader {
 
  private:
   struct Column {
-    /// Its unread values, as indices of values_.
+    /// Its unread values, as offsets in content_.
     std::size_t next = 0;
     std::size_t end = 0;
     /// Items that read_count has not promised yet. Bounds what a decoder allocates.
     std::int64_t unclaimed_count = 0;
   };
 
+  /// The constructor has checked that the bytes at column.next are an integer.
+  std::int64_t take_value(Column& column) const {
+    const auto first_byte = static_cast<std::int8_t>(content_[column.next]);
+    if (first_byte < min_one_byte_value) {
+      return take_wide_value(column);
+    }
+    ++column.next;
+    return first_byte;
+  }
+  std::int64_t take_wide_value(Column& column) const;
+
+  static constexpr std::int8_t min_one_byte_value = -32;
+
   std::vector<Column> columns_;
-  std::vector<std::int64_t> values_;
+  /// Read in place: as 64-bit values, a section would take more memory than its decoded table.
+  Bytes content_;
   std::uint32_t format_version_ = 0;
   bool is_valid_ = false;
 };

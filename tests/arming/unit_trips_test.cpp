@@ -211,6 +211,17 @@ TEST_F(UnitTripsTest, KeptCandidatesServeALaterStateWithoutItsFirstChoice) {
   EXPECT_TRUE(assess(computed, {line}).is_secure());
 }
 
+TEST_F(UnitTripsTest, KeptCandidatesAreMergedWhereNoneSufficesAlone) {
+  const UnitCandidates candidates = search_unit_candidates(model, snapshot, settings);
+  ASSERT_THAT(candidates[line], testing::Each(SizeIs(1)));
+  for (const UnitId unit : plant.units) {
+    snapshot.generators[get_generator_index(unit)].mw *= 1.15F;
+  }
+  const ComputedTable computed = compute({.unit_candidates = &candidates});
+  EXPECT_THAT(list_units(computed, {line}), SizeIs(2));
+  EXPECT_TRUE(assess(computed, {line}).is_secure());
+}
+
 TEST_F(UnitTripsTest, SetAboveTheCapIsAlarmedAndTripsNoFurtherUnit) {
   model.max_generation_trip_mw = 1.5 * ExportPlant::unit_mw;
   const ComputedTable computed = compute_with_units();

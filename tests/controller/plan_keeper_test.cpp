@@ -89,6 +89,24 @@ TEST_F(PlanKeeperTest, SearchesAgainOnceAPlantIsMeasuredAgain) {
   EXPECT_GT(details.contingencies[line].unit_mw, 0);
 }
 
+TEST_F(PlanKeeperTest, SearchesAgainWhenDriftLeavesASingleInsecure) {
+  for (const ContingencyId circuit : {line, line + 1, line + 2}) {
+    model.branches[model.contingencies[circuit].element].emergency_rating_mw = 63;
+  }
+  finish_searches(compute_next());
+  EXPECT_THAT(compute_next(), IsEmpty());
+  ASSERT_TRUE(details.contingencies[line].is_secure());
+  ASSERT_EQ(details.contingencies[line].unit_mw, 0);
+  for (const TrippableUnit& unit : model.trippable_units) {
+    snapshot.generators[get_generator_index(unit.generator)].mw *= 1.06F;
+  }
+  const std::vector<Computation> searches = compute_next();
+  ASSERT_FALSE(details.contingencies[line].is_secure());
+  finish_searches(searches);
+  compute_next();
+  EXPECT_TRUE(details.contingencies[line].is_secure());
+}
+
 TEST_F(PlanKeeperTest, SearchesForTheTriplesThatATableDefers) {
   model.trippable_units.clear();
   max_triple_work_count = 0;

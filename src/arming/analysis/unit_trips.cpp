@@ -74,7 +74,7 @@ bool UnitTrips::exceeds_cap(const UnitIndices& indices) const {
 
 double UnitTrips::compute_cap_penalty(const UnitIndices& indices) const {
   // For each MW above a third of the cap, and above half of it. Weighed in journal/unit-planner.md.
-  constexpr double triple_price = 0.1;
+  constexpr double triple_price = 0.075;
   constexpr double pair_price = 0.3;
   const double output_mw = double(sum_max_output_kw(indices)) / 1000;
   const double cap_mw = limits_.cap_kw / 1000.0;

@@ -4,6 +4,7 @@
 
 #include "arming/optimization/single_planner.hpp"
 #include "arming/parallel_for.hpp"
+#include "arming/sort_unique.hpp"
 #include "scheme/table/unit_rule.hpp"
 
 namespace ras {
@@ -155,15 +156,29 @@ void SinglePlanner::compare_candidates(ContingencyId id) {
   }
   UnitIndices best;
   double best_cost = compute_cost({}, {});
-  for (const UnitSet& units : candidates_[id]) {
+  const auto try_units = [&](const UnitSet& units) {
     const std::optional<UnitIndices> indices = unit_trips_->find_indices(units);
     if (!indices || unit_trips_->sum_values(*indices, &AvailableUnit::cost) >=
                         max_kept_unit_cost_ratio * best_cost) {
-      continue;
+      return;
     }
     if (const double cost = compute_cost(units, *indices); cost < best_cost) {
       best_cost = cost;
       best = *indices;
+    }
+  };
+  std::ranges::for_each(candidates_[id], try_units);
+  // The cheapest sets only just suffice, so a little more flow can leave all of them short.
+  UnitSet merged;
+  for (auto set = candidates_[id].begin(); set != candidates_[id].end() && std::isinf(best_cost);
+       ++set) {
+    const std::size_t previous_count = merged.size();
+    std::ranges::copy_if(*set, std::back_inserter(merged), [&](UnitId unit) {
+      return unit_trips_->find_indices({unit}).has_value();
+    });
+    sort_unique(merged);
+    if (merged.size() > previous_count && merged != *set) {
+      try_units(merged);
     }
   }
   select_units(id, best);

@@ -23,6 +23,15 @@ bool is_recent(TimePoint plan_time, TimePoint snapshot_time) {
   return std::chrono::abs(snapshot_time - plan_time) < timing::table_life;
 }
 
+bool has_lost_secure_single(const TablePlan& previous, const TablePlan& plan) {
+  for (std::size_t id = 0; id < std::min(previous.singles.size(), plan.singles.size()); ++id) {
+    if (previous.singles[id].is_secure && !plan.singles[id].is_secure) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 ComputeOptions KeptPlans::add_to(ComputeOptions options) const {
@@ -48,8 +57,9 @@ std::shared_ptr<const TablePlan> CommittedPlan::extract_plan() const {
 }
 
 bool PlanKeeper::Search::try_start(TimePoint now) {
+  const TimePoint steady_at = is_requested ? earliest_at : due_at;
   // The time can have been stepped back.
-  if (is_running || (now >= started_at && now < (is_outdated ? allowed_at : due_at))) {
+  if (is_running || (now >= started_at && now < (is_outdated ? allowed_at : steady_at))) {
     return false;
   }
   *this = {.is_running = true, .started_at = now, .is_outdated = false};
@@ -80,7 +90,8 @@ std::vector<Computation> PlanKeeper::handle_table(const ComputationResult& resul
       !is_steady_state(*plans_.plan, *result.details)) {
     unit_search_.is_outdated = triple_search_.is_outdated = true;
   }
-  unit_search_.is_outdated |= has_more_units(inputs, plan.settings);
+  unit_search_.is_requested |= has_more_units(inputs, plan.settings);
+  unit_search_.is_requested |= plans_.plan && has_lost_secure_single(*plans_.plan, plan);
   plans_.plan = result.table_plan;
   plan_time_ = inputs.snapshot->time;
   if (plan.triples) {
@@ -148,8 +159,8 @@ Computation PlanKeeper::make_triple_search(const TableInputs& inputs,
 void PlanKeeper::handle_search(ComputationResult result, TimePoint now) {
   Search& search = result.kind == ComputationKind::unit_search ? unit_search_ : triple_search_;
   search.is_running = false;
-  search.due_at = search.started_at +
-                  std::max(min_search_interval, max_duty_divisor * (now - search.started_at));
+  search.earliest_at = search.started_at + max_duty_divisor * (now - search.started_at);
+  search.due_at = std::max(search.earliest_at, search.started_at + min_search_interval);
   if (search.stop_source.stop_requested()) {
     return;
   }

@@ -63,6 +63,10 @@ class PlanKeeper {
     TimePoint due_at{};
     /// Whether more than drift has changed since the last one started.
     bool is_outdated = true;
+    /// A unit has returned, or a single has become insecure. The next search then starts from
+    /// earliest_at on.
+    bool is_requested = false;
+    TimePoint earliest_at{};
     std::stop_source stop_source;
 
     /// Returns whether it is due, and then counts it as running.

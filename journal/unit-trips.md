@@ -79,9 +79,7 @@ answer and of the same program with the table's units fixed. Sets of electricall
 
 ## Not done
 
-The controller has [an entry of its own](unit-control.md). The AC check rejects candidates, but does not tell the search why.
+The AC check rejects candidates, but does not tell the search why.
 A radial line and a loss of supply trip no units.
 
-**Units behind a monitored radial line are not armed.** The line's power vanishes when its unit is tripped, so the line can report a second loss, and the rule would shed for the unit twice. Leaving such units out
-looked harmless, since no imported case monitored a step-up transformer. Once the import chose the largest radial infeeds as contingencies, P lost 14 of its largest units: the cost rose from 1.08 to 1.59 times the program's,
-and 29 of 35 securable singles were secured, where 38 of 38 had been. The remedy is to let a unit have several own contingencies, each of whose reports is the commanded loss.
+[unit-planner.md](unit-planner.md) continues this entry, with the units behind radial lines, the share of the cap and the time of the search.

@@ -217,7 +217,7 @@ bool AcEquations::apply_reactive_limits(AcSolution& solution) const {
   return has_changed;
 }
 
-// From equal angles, a phase shifter of low reactance carries hundreds of times its rating, and
+// From equal angles, a phase shifter of low reactance carries many times its rating, and
 // Newton's method diverges.
 std::vector<Complex> AcEquations::compute_dc_voltages() {
   const std::span<Block> blocks = factors_.reset_blocks();

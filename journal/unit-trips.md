@@ -79,7 +79,7 @@ answer and of the same program with the table's units fixed. Sets of electricall
 
 ## Not done
 
-The AC check rejects candidates, but does not tell the search why.
+The controller has [an entry of its own](unit-control.md). The AC check rejects candidates, but does not tell the search why.
 A radial line and a loss of supply trip no units.
 
 [unit-planner.md](unit-planner.md) continues this entry, with the units behind radial lines, the share of the cap and the time of the search.

@@ -98,7 +98,7 @@ def make_line_scenario(seed: int, case: Path, is_stressed: bool) -> Table:
 
 
 def load_shipped_scenarios(seed: int) -> dict[str, Table]:
-    # A split takes ten minutes, and its sides suit only its own seed's grid.
+    # These take up to ten minutes, and suit only their own seed's grid.
     paths = sorted(
         path for path in SCENARIO_DIRECTORY.glob("*/*.toml") if path.parent.name != "splits"
     )

@@ -122,6 +122,18 @@ void check_loop_amount(const Audit& audit, const LoopShed& trips) {
       to_seconds(interval.from - run.span.from), deficit_mw);
 }
 
+/// The records do not give an island's inertia, so this judges only the frequency that it had.
+void check_island_trip(const Audit& audit, const Command& trip) {
+  constexpr double max_frequency_pu = 0.99;
+  const RunRecords& run = audit.run;
+  const double frequency_hz =
+      run.find_extremes({trip.time - max_meter_lag, trip.time + max_sample_lead}, trip.feeder)
+          .min_frequency_hz;
+  audit.findings.check(
+      "P8 needed frequency loop", frequency_hz < max_frequency_pu * run.grid.frequency.nominal_hz,
+      "the frequency loop opened feeder {} on an island at {:.2f} Hz", trip.feeder, frequency_hz);
+}
+
 }  // namespace
 
 void check_frequency_loop(const Audit& audit) {
@@ -129,7 +141,11 @@ void check_frequency_loop(const Audit& audit) {
   LoopShed trips;
   for (const Command& trip : run.commands | std::views::join) {
     if (trip.is_trip && trip.cause == "frequency_loop") {
-      trips.push_back(&trip);
+      if (run.is_on_other_island(trip.feeder, trip.time)) {
+        check_island_trip(audit, trip);
+      } else {
+        trips.push_back(&trip);
+      }
       audit.findings.check("P8 selected feeder", !run.grid.feeders[trip.feeder].is_protected,
                            "the frequency loop commanded feeder {}, which is protected",
                            trip.feeder);

@@ -11,6 +11,7 @@ namespace {
 
 /// The local default is sized for one branch outage, and for this many losses of supply.
 constexpr std::size_t max_default_loss_count = 3;
+constexpr double max_island_pu = 1.03;
 constexpr Excuse unverified_excuse =
     "the table does not vouch for branch flows after so many losses";
 
@@ -232,6 +233,19 @@ void check_outcomes(const Audit& audit) {
         "P8 secure grid", verdict,
         "after the {} events from {} the loading was {:.1f}% and the nadir {:.2f} Hz",
         outcome.losses.size(), first.name, outcome.max_loading_percent, outcome.min_frequency_hz);
+    for (const Outcome::Island& island : outcome.islands) {
+      const FrequencyModel& frequency = run.grid.frequency;
+      const bool is_secure = island.is_energized &&
+                             island.min_frequency_hz > frequency.get_first_stage_hz() &&
+                             island.max_frequency_hz <= max_island_pu * frequency.nominal_hz;
+      // A table vouches for an island as it does for a branch: only in the sets that it verifies.
+      audit.findings.check(
+          "P8 secure island",
+          {is_secure, [&] { return find_insecurity_excuse(audit, outcome, false, true); }},
+          "after the {} events from {} an island was {} from {:.2f} to {:.2f} Hz",
+          outcome.losses.size(), first.name, island.is_energized ? "running" : "de-energized",
+          island.min_frequency_hz, island.max_frequency_hz);
+    }
     if (verdict.excuse == unverified_excuse) {
       check_overload_alarm(audit, outcome);
     }

@@ -17,7 +17,7 @@ bool check_reclose(const Audit& audit, const Command& close) {
   const Interval measurement{close.time - 1s, close.time + 100ms};
   return audit.findings.check(
       "P8 ordered reclose",
-      run.find_extremes(measurement).max_frequency_hz >=
+      run.find_extremes(measurement, close.feeder).max_frequency_hz >=
           high_frequency_pu * run.grid.frequency.nominal_hz - 0.01,
       "feeder {} was closed at {:.3f} s, with no restoration and no over-frequency", close.feeder,
       to_seconds(close.time - run.span.from));
@@ -88,8 +88,11 @@ void check_outcome(const Audit& audit, const Outcome& outcome, Interval interval
   const RunRecords& run = audit.run;
   const Loss& first = *outcome.losses.front();
   const std::set<std::string> causes = list_trip_causes(run, interval);
-  const double peak_hz =
-      std::max(outcome.max_frequency_hz, run.find_extremes(interval).max_frequency_hz);
+  double peak_hz = std::max(outcome.max_frequency_hz, run.find_extremes(interval).max_frequency_hz);
+  // The surplus of an island that has just separated is no shed's.
+  for (const Outcome::Island& island : outcome.islands) {
+    peak_hz = std::max(peak_hz, island.is_new ? 0 : island.max_frequency_hz);
+  }
   audit.findings.check("P9 over-frequency",
                        peak_hz <= max_frequency_pu * run.grid.frequency.nominal_hz,
                        "after the {} events from {} the frequency reached {:.2f} Hz (trips: {})",

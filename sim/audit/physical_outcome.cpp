@@ -32,6 +32,12 @@ void add_limit_counts(LimitCounts& total, const LimitCounts& counts) {
   }
 }
 
+void merge_limits(LimitCounts& limits, const LimitCounts& other) {
+  for (const LimitMember limit : limit_members) {
+    limits.*limit = std::max(limits.*limit, other.*limit);
+  }
+}
+
 void keep_minimum(std::optional<double>& minimum, std::optional<double> value) {
   minimum = !minimum || (value && *value < *minimum) ? value : minimum;
 }
@@ -79,6 +85,13 @@ class OutcomeReader {
                             check_limits(record.at("min_frequency_hz"),
                                          record.value("max_frequency_hz", frequency_.nominal_hz),
                                          loading_percent)};
+    for (const nlohmann::json& island : record.value("islands", nlohmann::json::array())) {
+      // An island with no governor has lost all of its load.
+      merge_limits(episode.limits, island.at("is_energized") == true
+                                       ? check_limits(island.at("min_frequency_hz"),
+                                                      island.at("max_frequency_hz"), 0)
+                                       : LimitCounts{.underfrequency = 1});
+    }
     for (const std::string id : record.at("event_ids")) {
       // A detector that loses its disk can use an ID again.
       if (const auto loss = loss_times_.lower_bound(id);
@@ -106,6 +119,10 @@ class OutcomeReader {
     const TimePoint time = read_time(record);
     samples_.push_back(
         {time, time, check_limits(frequency_hz, frequency_hz, record.at("max_loading_percent"))});
+    for (const nlohmann::json& island : record.value("islands", nlohmann::json::array())) {
+      const double island_hz = island.at("frequency_hz");
+      merge_limits(samples_.back().limits, check_limits(island_hz, island_hz, 0));
+    }
   }
 
   /// Whether the samples from `from` to `to`, all beyond the limit, are part of an episode's

@@ -348,6 +348,10 @@ class RecordReader {
     for (const json& overload : record.value("overloads", json::array())) {
       outcome.overloads_mw[overload.at("branch")] = overload.at("flow_mw");
     }
+    for (const json& island : record.value("islands", json::array())) {
+      outcome.islands.push_back({island.at("is_new"), island.at("is_energized"),
+                                 island.at("min_frequency_hz"), island.at("max_frequency_hz")});
+    }
     auto run_down_ids = record.value("run_down_event_ids", std::multiset<std::string>());
     const Interval span = run_down_ids.empty() ? Interval{}
                                                : Interval{read_time(record, "start_time_us"),
@@ -379,7 +383,13 @@ class RecordReader {
   }
 
   void add_sample(const json& record) {
-    run_.samples[read_time(record)] = {record.at("frequency_hz"), record.at("max_loading_percent")};
+    GridSample& sample = run_.samples[read_time(record)] = {record.at("frequency_hz"),
+                                                            record.at("max_loading_percent")};
+    for (const json& island : record.value("islands", json::array())) {
+      for (const SubstationId substation : island.at("substations")) {
+        sample.island_frequencies_hz[substation] = island.at("frequency_hz");
+      }
+    }
   }
 
   void add_alarm(const json& record) {

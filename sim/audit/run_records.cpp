@@ -230,18 +230,28 @@ double RunRecords::sum_opened_mw(std::string_view cause, Interval interval) cons
   return total_mw;
 }
 
-Outcome RunRecords::find_extremes(Interval interval) const {
+Outcome RunRecords::find_extremes(Interval interval, std::optional<FeederId> feeder) const {
   const double nominal_hz = grid.frequency.nominal_hz;
   Outcome extremes{.min_frequency_hz = nominal_hz, .max_frequency_hz = nominal_hz};
   auto sample = samples.lower_bound(interval.from);
   for (sample = sample == samples.begin() ? sample : std::prev(sample);
        sample != samples.end() && sample->first <= interval.to; ++sample) {
-    const auto [frequency_hz, loading_percent] = sample->second;
+    const auto& [main_hz, loading_percent, islands_hz] = sample->second;
+    const auto local = feeder ? islands_hz.find(get_substation(*feeder).index) : islands_hz.end();
+    const double frequency_hz = local != islands_hz.end() ? local->second : main_hz;
     extremes.min_frequency_hz = std::min(extremes.min_frequency_hz, frequency_hz);
     extremes.max_frequency_hz = std::max(extremes.max_frequency_hz, frequency_hz);
     extremes.max_loading_percent = std::max(extremes.max_loading_percent, loading_percent);
   }
   return extremes;
+}
+
+bool RunRecords::is_on_other_island(FeederId feeder, TimePoint time) const {
+  return std::any_of(
+      samples.lower_bound(time - 100ms), samples.upper_bound(time + 100ms),
+      [&](const auto& sample) {
+        return sample.second.island_frequencies_hz.contains(get_substation(feeder).index);
+      });
 }
 
 }  // namespace ras::sim::audit

@@ -161,11 +161,21 @@ struct Outcome {
   double max_loading_percent = 0;
   /// The flow of each branch that is over its rating.
   std::map<std::uint32_t, double> overloads_mw;
+  /// An island with a load, other than the main one.
+  struct Island {
+    bool is_new = false;
+    bool is_energized = true;
+    double min_frequency_hz = 0;
+    double max_frequency_hz = 0;
+  };
+  std::vector<Island> islands;
 };
 
 struct GridSample {
   double frequency_hz = 0;
   double max_loading_percent = 0;
+  /// For the substations outside the main island.
+  std::map<SubstationId, double> island_frequencies_hz;
 };
 
 /// A committed version, other than the local default.
@@ -317,7 +327,10 @@ struct RunRecords {
     return sum_opened_mw("underfrequency", interval);
   }
   /// The extremes of the samples in the interval, and of the last one before it.
-  Outcome find_extremes(Interval interval) const;
+  /// The frequencies are those at the feeder's substation, or with no feeder the main island's.
+  Outcome find_extremes(Interval interval, std::optional<FeederId> feeder = std::nullopt) const;
+  /// Whether the feeder's substation is outside the main island in a sample within 100 ms.
+  bool is_on_other_island(FeederId feeder, TimePoint time) const;
 };
 
 /// Adds the commits and the tables to a run that has its grid and its faults.

@@ -131,7 +131,7 @@ class SelectionCache {
 bool is_underfrequency_real(const RunRecords& run, const Command& trip) {
   const auto stage = run.grid.feeders[trip.feeder].underfrequency_stage;
   return stage &&
-         run.find_extremes({trip.time - underfrequency_lag, trip.time + sample_period})
+         run.find_extremes({trip.time - underfrequency_lag, trip.time + sample_period}, trip.feeder)
                  .min_frequency_hz <= run.grid.frequency.underfrequency_stages_hz[*stage] + 0.01;
 }
 

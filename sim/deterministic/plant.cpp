@@ -169,7 +169,7 @@ void Plant::name_loss(const EventRecord& report) {
 }
 
 double Plant::measure_min_frequency_hz() {
-  if (meters_.is_ideal()) {
+  if (meters_.is_ideal() && grid_.list_other_islands().empty()) {
     return grid_.get_frequency_hz();
   }
   grid_.advance_to(world_.get_time());

@@ -73,26 +73,43 @@ void OutcomeRecorder::close_episode(TimePoint time) {
       (time != TimePoint::max() && !episode_->is_interrupted && is_overfrequency_pending())) {
     return;
   }
-  write_episode_(
-      {{"event_ids", episode_->event_ids},
-       {"run_down_event_ids", episode_->run_down_ids},
-       {"start_time_us", to_microseconds(episode_->started_at)},
-       {"end_time_us", to_microseconds(episode_->ends_at)},
-       {"min_frequency_hz",
-        std::min(grid_.get_min_frequency_hz(), grid_.predict_min_frequency_hz())},
-       {"max_frequency_hz",
-        std::max(grid_.get_max_frequency_hz(), grid_.predict_max_frequency_hz())},
-       {"max_loading_percent", grid_.get_max_loading_percent()},
-       {"max_loading_without_shed_percent", grid_.compute_max_loading_without_shed_percent()},
-       {"overloads", list_overloads()},
-       {"shed_mw", episode_->shed_mw}});
+  nlohmann::json record = {
+      {"event_ids", episode_->event_ids},
+      {"run_down_event_ids", episode_->run_down_ids},
+      {"start_time_us", to_microseconds(episode_->started_at)},
+      {"end_time_us", to_microseconds(episode_->ends_at)},
+      {"min_frequency_hz",
+       std::min(grid_.get_min_frequency_hz(), grid_.predict_min_frequency_hz())},
+      {"max_frequency_hz",
+       std::max(grid_.get_max_frequency_hz(), grid_.predict_max_frequency_hz())},
+      {"max_loading_percent", grid_.get_max_loading_percent()},
+      {"max_loading_without_shed_percent", grid_.compute_max_loading_without_shed_percent()},
+      {"overloads", list_overloads()},
+      {"shed_mw", episode_->shed_mw}};
+  for (const OtherIsland& island : grid_.list_other_islands(/*includes_prediction=*/true)) {
+    if (!island.was_down) {
+      record["islands"].push_back({{"first_bus", island.first_bus},
+                                   {"is_new", island.is_new},
+                                   {"is_energized", island.is_energized},
+                                   {"min_frequency_hz", island.min_frequency_hz},
+                                   {"max_frequency_hz", island.max_frequency_hz}});
+    }
+  }
+  write_episode_(record);
   episode_.reset();
 }
 
 nlohmann::json OutcomeRecorder::make_sample(TimePoint time) const {
-  return {{"time_us", to_microseconds(time)},
-          {"frequency_hz", grid_.get_frequency_hz()},
-          {"max_loading_percent", grid_.get_max_loading_percent()}};
+  nlohmann::json sample = {{"time_us", to_microseconds(time)},
+                           {"frequency_hz", grid_.get_frequency_hz()},
+                           {"max_loading_percent", grid_.get_max_loading_percent()}};
+  for (const OtherIsland& island : grid_.list_other_islands()) {
+    if (island.is_energized) {
+      sample["islands"].push_back(
+          {{"substations", island.substations}, {"frequency_hz", island.frequency_hz}});
+    }
+  }
+  return sample;
 }
 
 nlohmann::json describe_run_down(TimePoint started_at, Duration duration, double power_mw) {

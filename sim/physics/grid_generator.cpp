@@ -10,6 +10,7 @@
 #include "grid/scheme_design.hpp"
 #include "sim/physics/export_plants.hpp"
 #include "sim/physics/grid_layout.hpp"
+#include "sim/physics/radial_area.hpp"
 
 namespace ras::sim {
 namespace {
@@ -238,6 +239,10 @@ GridModel generate_grid(const GridSize& size, std::uint64_t seed) {
     add_radial_tie(layout.model, id, id % 2 == 0);
   }
   add_export_plants(size.export_plant_count, layout.load_mw, layout.model);
+  if (size.area_import_share) {
+    add_radial_area(layout.zones.back().backbone_buses.front(), *size.area_import_share,
+                    layout.model);
+  }
   validate_grid(layout.model);
   return std::move(layout.model);
 }

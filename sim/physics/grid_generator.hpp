@@ -2,6 +2,8 @@
 
 // Generates Bivarra, a synthetic grid that depends on load shedding. See docs/reference/grids.md.
 
+#include <optional>
+
 #include "grid/grid_model.hpp"
 
 namespace ras::sim {
@@ -15,6 +17,8 @@ struct GridSize {
   std::uint32_t radial_tie_count = 0;
   /// Each adds a substation, a feeder and contingencies: see physics/export_plants.hpp.
   std::uint32_t export_plant_count = 0;
+  /// If present, adds an area that imports this share of its load: see physics/radial_area.hpp.
+  std::optional<double> area_import_share;
 };
 
 /// The result has exactly the given sizes and depends only on the arguments. Throws InputError,

@@ -29,11 +29,6 @@ double sum(const std::vector<double>& values) {
   return std::reduce(values.begin(), values.end());
 }
 
-bool is_main_island_unit(const GridModel& model, const PowerFlow& power_flow, std::size_t index) {
-  return power_flow.get_topology().generators[index] &&
-         power_flow.get_island(model.generators[index].bus) == 0;
-}
-
 /// Lowers the outputs by total_mw in proportion to the weights, none below its minimum. Returns the
 /// part of total_mw that remains.
 double lower_outputs(double total_mw, const std::vector<double>& weights,
@@ -76,7 +71,10 @@ GridSimulation::GridSimulation(const GridModel& model, const SimulationOptions& 
       is_feeder_closed_(model.feeders.size(), true),
       opening_counts_(model.feeders.size()),
       is_feeder_dispatched_(is_feeder_closed_),
-      element_moved_at_(model.contingencies.size(), start) {
+      element_moved_at_(model.contingencies.size(), start),
+      islands_(power_flow_.get_island_count()) {
+  classify_islands();
+  reset_min_frequency();
   std::mt19937_64 engine(options.seed);
   const auto draw_phasor = [&](double amplitude) {
     return std::polar(amplitude, std::uniform_real_distribution(0.0, 2 * std::numbers::pi)(engine));
@@ -141,24 +139,32 @@ void GridSimulation::update_dispatch() {
 
 void GridSimulation::discard_solutions() {
   flows_.reset();
-  response_.reset();
+  for (const IslandState& island : islands_) {
+    island.response.reset();
+  }
 }
 
 void GridSimulation::advance_to(TimePoint now) {
-  if (now > now_ && pickup_energy_mw_s_ != 0) {
-    frequency_.drop_hz +=
-        std::exchange(pickup_energy_mw_s_, 0) / get_response().inertia_mw_s_per_hz;
-  }
   // With no disturbance the state is exactly nominal and stays so.
-  const bool is_at_rest = deficit_mw_ == 0 && frequency_.drop_hz == 0 && ramps_.empty();
+  bool is_at_rest = ramps_.empty();
+  for (std::uint32_t index = 0; index < islands_.size(); ++index) {
+    IslandState& island = islands_[index];
+    if (!has_own_frequency(index) || island.has_collapsed) {
+      continue;
+    }
+    if (now > now_ && island.pickup_energy_mw_s != 0) {
+      island.frequency.drop_hz +=
+          std::exchange(island.pickup_energy_mw_s, 0) / get_response(index).inertia_mw_s_per_hz;
+    }
+    is_at_rest &= island.deficit_mw == 0 && island.frequency.drop_hz == 0;
+  }
   while (now_ < now) {
     const Duration step = is_at_rest ? now - now_ : std::min(now - now_, frequency_step);
     if (!is_at_rest) {
       advance_ramps(now_ + step);
-      frequency_ = advance_frequency(get_response(), frequency_, deficit_mw_, step);
-      deficit_mw_ = std::lerp(std::min(unreplaceable_mw_, std::max(0.0, deficit_mw_)), deficit_mw_,
-                              std::exp(-to_seconds(step) / model_->frequency.agc_time_constant_s));
-      extremes_.add_drop(frequency_.drop_hz);
+      for (std::uint32_t index = 0; index < islands_.size(); ++index) {
+        advance_island(index, step);
+      }
     }
     now_ += step;
   }
@@ -174,9 +180,8 @@ bool GridSimulation::set_element_in_service(ContingencyId contingency, bool is_i
   }
   Topology topology = power_flow_.get_topology();
   topology.set_in_service(model_->contingencies[contingency], is_in_service);
-  power_flow_ = power_flow_.with_topology(std::move(topology));
+  set_topology(std::move(topology));
   element_moved_at_[contingency] = now_;
-  discard_solutions();
   return true;
 }
 
@@ -192,16 +197,6 @@ bool GridSimulation::trip_element(ContingencyId contingency, Duration run_down_t
   apply_opening([&] { set_element_in_service(contingency, false); });
   cancel_ramp(contingency);
   return true;
-}
-
-void GridSimulation::apply_opening(const std::function<void()>& open) {
-  const double surplus_before_mw = compute_main_island_surplus_mw();
-  const PowerFlow before = power_flow_;
-  open();
-  // The units also take with them their share of the imbalance that dispatch has already replaced.
-  const double redispatch_mw =
-      compute_lost_participation(before) * (-surplus_before_mw - deficit_mw_);
-  deficit_mw_ += surplus_before_mw - compute_main_island_surplus_mw() + redispatch_mw;
 }
 
 bool GridSimulation::is_intact() const {
@@ -221,9 +216,12 @@ bool GridSimulation::restore_element(ContingencyId contingency) {
 
 void GridSimulation::reset_if_intact() {
   if (is_intact()) {
-    frequency_ = {};
+    for (IslandState& island : islands_) {
+      island.frequency = {};
+      island.deficit_mw = 0;
+      island.has_collapsed = false;
+    }
     restored_at_ = now_;
-    deficit_mw_ = 0;
     is_feeder_dispatched_ = is_feeder_closed_;
     update_dispatch();
   }
@@ -235,18 +233,19 @@ bool GridSimulation::set_feeder_closed(FeederId feeder, bool is_closed) {
   }
   const bool is_early_reclose =
       is_closed && (!returned_elements_.empty() || (is_early_reclose_a_deficit_ && !is_intact()));
+  IslandState& island = islands_[power_flow_.get_island(model_->feeders[feeder].bus)];
+  const double nominal_hz = model_->frequency.nominal_hz;
   // A restoration stands for minutes, so a trip that was on its way then is part of it.
-  const bool is_disturbance =
-      is_closed ? (is_early_reclose ||
-                   get_frequency_hz() > max_restoration_pu * model_->frequency.nominal_hz) &&
-                      is_feeder_dispatched_[feeder]
-                : now_ >= restored_at_ + restoration_overlap;
-  const double load_mw =
-      power_flow_.get_island(model_->feeders[feeder].bus) == 0 ? demand_mw_[feeder] : 0;
+  const bool is_disturbance = is_closed
+                                  ? (is_early_reclose || nominal_hz - island.frequency.drop_hz >
+                                                             max_restoration_pu * nominal_hz) &&
+                                        is_feeder_dispatched_[feeder]
+                                  : now_ >= restored_at_ + restoration_overlap;
+  const double load_mw = demand_mw_[feeder];
   if (is_disturbance || (is_closed && !is_pickup_dispatched_)) {
-    deficit_mw_ += is_closed ? load_mw : -load_mw;
+    island.deficit_mw += is_closed ? load_mw : -load_mw;
   } else if (is_closed) {
-    pickup_energy_mw_s_ += load_mw * to_seconds(dispatch_lag);
+    island.pickup_energy_mw_s += load_mw * to_seconds(dispatch_lag);
   }
   if (!is_disturbance && is_feeder_dispatched_[feeder] != is_closed) {
     is_feeder_dispatched_[feeder] = is_closed;
@@ -286,81 +285,6 @@ std::vector<double> GridSimulation::get_connected_loads() const {
   return load_mw;
 }
 
-double GridSimulation::compute_main_island_surplus_mw() const {
-  double surplus_mw = 0;
-  for (std::size_t index = 0; index < setpoint_mw_.size(); ++index) {
-    if (power_flow_.get_topology().generators[index] &&
-        power_flow_.get_island(model_->generators[index].bus) == 0) {
-      surplus_mw += setpoint_mw_[index];
-    }
-  }
-  for (FeederId feeder = 0; feeder < demand_mw_.size(); ++feeder) {
-    if (power_flow_.get_island(model_->feeders[feeder].bus) == 0) {
-      surplus_mw -= get_feeder_load_mw(feeder);
-    }
-  }
-  return surplus_mw;
-}
-
-double GridSimulation::compute_redispatch_mw(ContingencyId contingency) const {
-  const Contingency& lost = model_->contingencies[contingency];
-  const bool is_main_island_unit =
-      lost.kind != ContingencyKind::line &&
-      power_flow_.get_island(model_->generators[lost.element].bus) == 0;
-  return is_main_island_unit ? power_flow_.get_slack_share(lost.element) *
-                                   (-compute_main_island_surplus_mw() - deficit_mw_)
-                             : 0;
-}
-
-double GridSimulation::compute_lost_participation(const PowerFlow& before) const {
-  double share = 0;
-  for (std::size_t index = 0; index < model_->generators.size(); ++index) {
-    if (is_main_island_unit(*model_, before, index) &&
-        !is_main_island_unit(*model_, power_flow_, index)) {
-      share += before.get_slack_share(index);
-    }
-  }
-  return share;
-}
-
-std::vector<double> GridSimulation::compute_outputs_mw(double added_mw,
-                                                       std::vector<double>& load_mw) const {
-  std::vector<double> output_mw = setpoint_mw_;
-  for (std::size_t index = 0; index < output_mw.size(); ++index) {
-    if (power_flow_.get_island(model_->generators[index].bus) == 0) {
-      output_mw[index] += added_mw * power_flow_.get_slack_share(index);
-    }
-  }
-  power_flow_.limit_governors(setpoint_mw_, output_mw, load_mw);
-  return output_mw;
-}
-
-const FrequencyResponse& GridSimulation::get_response() const {
-  if (!response_) {
-    // The governors act from the dispatch, which includes what generation control has replaced.
-    std::vector<double> load_mw = get_connected_loads();
-    const double connected_mw = sum(load_mw);
-    const double imbalance_mw = -compute_main_island_surplus_mw();
-    compute_outputs_mw(imbalance_mw, load_mw);
-    unreplaceable_mw_ = connected_mw - sum(load_mw);
-    // Only the main island's units and load take part in its frequency.
-    Topology topology = power_flow_.get_topology();
-    for (std::size_t index = 0; index < topology.generators.size(); ++index) {
-      topology.generators[index] = is_main_island_unit(*model_, power_flow_, index);
-    }
-    double main_load_mw = connected_mw;
-    for (FeederId feeder = 0; power_flow_.get_island_count() > 1 && feeder < load_mw.size();
-         ++feeder) {
-      main_load_mw -=
-          power_flow_.get_island(model_->feeders[feeder].bus) != 0 ? get_feeder_load_mw(feeder) : 0;
-    }
-    response_ = compute_frequency_response(governed_model_ ? *governed_model_ : *model_, topology,
-                                           main_load_mw,
-                                           compute_outputs_mw(imbalance_mw - deficit_mw_, load_mw));
-  }
-  return *response_;
-}
-
 const FlowSolution& GridSimulation::get_flows() const {
   if (!flows_) {
     flows_ = power_flow_.solve_disturbed(get_connected_loads(), setpoint_mw_);
@@ -390,7 +314,7 @@ PointSample GridSimulation::measure_point(PointId point) const {
       read_element(point.kind != PointKind::generator, point.index);
       break;
     case PointKind::frequency:
-      read(get_frequency_hz(), true);
+      read(get_local_frequency_hz(point.index), true);
       break;
     case PointKind::contingency: {
       const Contingency& contingency = model_->contingencies[point.index];
@@ -412,25 +336,27 @@ double GridSimulation::compute_max_loading_without_shed_percent() const {
 }
 
 double GridSimulation::get_frequency_hz() const {
-  return model_->frequency.nominal_hz - frequency_.drop_hz;
+  return model_->frequency.nominal_hz - islands_[0].frequency.drop_hz;
 }
 
 double GridSimulation::get_min_frequency_hz() const {
-  return model_->frequency.nominal_hz - extremes_.max_drop_hz;
+  return model_->frequency.nominal_hz - islands_[0].extremes.max_drop_hz;
 }
 
 double GridSimulation::get_max_frequency_hz() const {
-  return model_->frequency.nominal_hz + extremes_.max_rise_hz;
+  return model_->frequency.nominal_hz + islands_[0].extremes.max_rise_hz;
 }
 
 double GridSimulation::predict_min_frequency_hz() const {
   return model_->frequency.nominal_hz -
-         predict_extremes(get_response(), frequency_, deficit_mw_).max_drop_hz;
+         predict_extremes(get_response(0), islands_[0].frequency, islands_[0].deficit_mw)
+             .max_drop_hz;
 }
 
 double GridSimulation::predict_max_frequency_hz() const {
   return model_->frequency.nominal_hz +
-         predict_extremes(get_response(), frequency_, deficit_mw_).max_rise_hz;
+         predict_extremes(get_response(0), islands_[0].frequency, islands_[0].deficit_mw)
+             .max_rise_hz;
 }
 
 }  // namespace ras::sim

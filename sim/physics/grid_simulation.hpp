@@ -9,6 +9,9 @@
 // If supply returns before the shed load does, dispatch lowers the governed units, but leaves each
 // the output that its governor removes at nominal + 3%. It then curtails imports, and then any
 // unit.
+//
+// Each island with a load and a governor has its own frequency, deficit and generation control.
+// The meters of any other read the main island's frequency.
 
 #include <functional>
 #include <map>
@@ -30,11 +33,31 @@ struct SimulationOptions {
   bool is_pickup_dispatched = true;
 };
 
+/// An island with a load, other than the main one.
+struct OtherIsland {
+  BusIndex first_bus = 0;
+  /// Those whose meters read its frequency.
+  std::vector<SubstationId> substations;
+  /// False if it has no governor. Its load is then lost, and its frequencies have no meaning.
+  bool is_energized = true;
+  /// It has separated since the last reset_min_frequency.
+  bool is_new = false;
+  /// It was de-energized or had collapsed at that reset.
+  bool was_down = false;
+  double frequency_hz = 0;
+  /// Since that reset.
+  double min_frequency_hz = 0;
+  double max_frequency_hz = 0;
+};
+
 /// Every change acts at the time of the last advance_to. The model must outlive the simulation.
 class GridSimulation {
  public:
   /// Drift keeps each feeder within this share of its stepped nominal load.
   static constexpr double max_drift = 0.02;
+  /// An island other than the main one collapses this far from nominal, and stays at that frequency
+  /// until it is joined again.
+  static constexpr double collapse_deviation_pu = 0.05;
 
   GridSimulation(const GridModel& model, const SimulationOptions& options, TimePoint start);
 
@@ -76,7 +99,11 @@ class GridSimulation {
   bool is_feeder_closed(FeederId feeder) const { return is_feeder_closed_[feeder]; }
   /// 0 for an open or de-energized feeder.
   double get_feeder_load_mw(FeederId feeder) const;
+  /// This and the extremes below are the main island's.
   double get_frequency_hz() const;
+  double get_local_frequency_hz(SubstationId substation) const;
+  /// With includes_prediction, the extremes include those from now on if nothing else happens.
+  std::vector<OtherIsland> list_other_islands(bool includes_prediction = false) const;
   /// Solved on first use after a change.
   const FlowSolution& get_flows() const;
   /// The true reading of any point now. A contingency point has the time of its last switching.
@@ -88,7 +115,7 @@ class GridSimulation {
   /// The lowest and the highest frequency since the last reset_min_frequency.
   double get_min_frequency_hz() const;
   double get_max_frequency_hz() const;
-  void reset_min_frequency() { extremes_ = {frequency_.drop_hz, -frequency_.drop_hz}; }
+  void reset_min_frequency();
   /// The lowest frequency from now on if nothing else happens. It leaves out automatic generation
   /// control, and so overstates the drop by up to a tenth.
   double predict_min_frequency_hz() const;
@@ -110,6 +137,30 @@ class GridSimulation {
     bool is_return = false;
   };
 
+  struct IslandState {
+    FrequencyState frequency;
+    /// The deficit that automatic generation control has not yet replaced.
+    double deficit_mw = 0;
+    /// What the closes since the last advance_to draw from the rotating masses.
+    double pickup_energy_mw_s = 0;
+    FrequencyExtremes extremes;
+    bool has_load = false;
+    bool has_collapsed = false;
+    /// See OtherIsland.
+    bool is_energized = true;
+    bool is_new = false;
+    bool was_down = false;
+    mutable std::optional<FrequencyResponse> response;
+    /// The deficit beyond the capacity of all units; computed with response.
+    mutable double unreplaceable_mw = 0;
+  };
+
+  /// Each island continues from the state of the one that it was part of.
+  void set_topology(Topology topology);
+  void classify_islands();
+  bool has_own_frequency(std::uint32_t island) const;
+  void advance_island(std::uint32_t index, Duration step);
+  bool is_island_unit(const PowerFlow& power_flow, std::size_t unit, std::uint32_t island) const;
   void start_run_down(ContingencyId contingency, Duration duration);
   void advance_ramps(TimePoint time);
   /// Call after a ramp has been added or removed.
@@ -125,16 +176,15 @@ class GridSimulation {
   void discard_solutions();
   bool set_element_in_service(ContingencyId contingency, bool is_in_service);
   std::vector<double> get_connected_loads() const;
-  /// Scheduled generation minus connected load on the main island.
-  double compute_main_island_surplus_mw() const;
+  /// By island: scheduled generation minus connected load.
+  std::vector<double> compute_surpluses_mw() const;
   /// The element's share of the imbalance that dispatch has already replaced; 0 for a line.
   double compute_redispatch_mw(ContingencyId contingency) const;
-  /// The share of the units that have left the main island since before.
-  double compute_lost_participation(const PowerFlow& before) const;
-  /// The units' outputs once the main island's have added added_mw, each up to its capacity. What
+  /// The units' outputs once the island's have added added_mw, each up to its capacity. What
   /// they cannot add comes off load_mw.
-  std::vector<double> compute_outputs_mw(double added_mw, std::vector<double>& load_mw) const;
-  const FrequencyResponse& get_response() const;
+  std::vector<double> compute_outputs_mw(std::uint32_t island, double added_mw,
+                                         std::vector<double>& load_mw) const;
+  const FrequencyResponse& get_response(std::uint32_t index) const;
 
   const GridModel* model_;
   /// The model without the governors of the units in ramps_; null before the first ramp.
@@ -165,16 +215,12 @@ class GridSimulation {
   std::map<std::uint32_t, Ramp> ramps_;
   std::set<ContingencyId> returned_elements_;
   std::set<UnitId> tripped_units_;
-  FrequencyState frequency_;
-  /// The deficit that automatic generation control has not yet replaced.
-  double deficit_mw_ = 0;
-  /// What the closes since the last advance_to draw from the rotating masses.
-  double pickup_energy_mw_s_ = 0;
-  FrequencyExtremes extremes_;
+  /// Indexed as the islands of power_flow_.
+  std::vector<IslandState> islands_;
+  std::vector<BusIndex> first_buses_;
+  /// By substation: the island whose frequency its meter reads.
+  std::vector<std::uint32_t> substation_islands_;
   mutable std::optional<FlowSolution> flows_;
-  mutable std::optional<FrequencyResponse> response_;
-  /// The deficit beyond the capacity of all units; computed with response_.
-  mutable double unreplaceable_mw_ = 0;
 };
 
 }  // namespace ras::sim

@@ -38,9 +38,8 @@ void GridSimulation::advance_ramps(TimePoint time) {
     const bool has_ended = time >= ramp.started_at + ramp.duration;
     const double output_mw = std::lerp(
         ramp.from_mw, ramp.to_mw, has_ended ? 1 : 1.0 * (time - ramp.started_at) / ramp.duration);
-    if (power_flow_.get_island(model_->generators[unit].bus) == 0) {
-      deficit_mw_ += ramp.output_mw - output_mw;
-    }
+    islands_[power_flow_.get_island(model_->generators[unit].bus)].deficit_mw +=
+        ramp.output_mw - output_mw;
     setpoint_mw_[unit] = ramp.output_mw = output_mw;
     flows_.reset();
     if (has_ended) {

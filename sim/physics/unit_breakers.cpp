@@ -37,8 +37,7 @@ bool GridSimulation::restore_unit(UnitId unit) {
 void GridSimulation::set_unit_closed(UnitId unit, bool is_closed) {
   Topology topology = power_flow_.get_topology();
   topology.generators[get_generator_index(unit)] = is_closed;
-  power_flow_ = power_flow_.with_topology(std::move(topology));
-  discard_solutions();
+  set_topology(std::move(topology));
 }
 
 }  // namespace ras::sim

@@ -60,9 +60,10 @@ void load_scheme(const std::optional<TomlValue>& table,
 
 void parse_grid_table(const TomlValue& table, Scenario& scenario) {
   table.check_keys({"substations", "zones", "feeders", "contingencies", "radial_ties",
-                    "export_plants", "load_drift_percent_per_s", "dispatched_pickup", "case",
-                    "stressed", "nominal_hz", "dynamics", "case_encoding", "substation_register",
-                    "deployment", "settings", "trippable_units", "max_generation_trip_mw"});
+                    "export_plants", "area_import_percent", "load_drift_percent_per_s",
+                    "dispatched_pickup", "case", "stressed", "nominal_hz", "dynamics",
+                    "case_encoding", "substation_register", "deployment", "settings",
+                    "trippable_units", "max_generation_trip_mw"});
   scenario.grid_location = table.get_location();
   read_count(table, "substations", 30'000U, scenario.grid_size.substation_count);
   read_count(table, "zones", 1'000U, scenario.grid_size.zone_count);
@@ -73,6 +74,9 @@ void parse_grid_table(const TomlValue& table, Scenario& scenario) {
   }
   if (const auto plants = table.find("export_plants")) {
     scenario.grid_size.export_plant_count = plants->as_integer<std::uint32_t>(0, 12);
+  }
+  if (const auto percent = table.find("area_import_percent")) {
+    scenario.grid_size.area_import_share = percent->as_number(0, 99) / 100;
   }
   if (const auto drift = table.find("load_drift_percent_per_s")) {
     scenario.load_drift_percent_per_s = drift->as_number(0, 100);

@@ -6,6 +6,7 @@
 #include "arming/import_limit/import_dispatch.hpp"
 #include "arming/local_default/default_credit.hpp"
 #include "arming/optimization/combinations.hpp"
+#include "arming/optimization/island_entries.hpp"
 #include "arming/optimization/named_groups.hpp"
 #include "arming/optimization/signed_balance.hpp"
 #include "arming/optimization/single_planner.hpp"
@@ -160,11 +161,14 @@ class TableCalculation {
       }
     }
     sort_unique(summary.insecure_cases);
+    const IslandEntries islands(model_, snapshot_, settings_, options_);
+    islands.replace_insecure_cases(summary.insecure_cases);
     report_table(model_, settings_, solution_, balance_, draft, summary, details);
     details.import_mw =
         float(compute_import_mw(model_, power_flow_, solution_.generator_output_mw));
     details.max_verified_size =
         std::min(summary.max_verified_size, computed.table.common.storm.assured_count);
+    islands.add_to_table(computed);
     if (options_.includes_combinations) {
       secure_named_groups(model_, settings_, options_, order.unit_mw, computed);
     }

@@ -42,4 +42,14 @@ Islands find_islands(const GridModel& model, const std::vector<bool>& is_branch_
   return islands;
 }
 
+std::vector<std::uint32_t> list_substation_islands(const GridModel& model, const Islands& islands) {
+  std::vector<std::uint32_t> substation_islands(model.substations.size(), UINT32_MAX);
+  for (BusIndex bus = 0; bus < model.buses.size(); ++bus) {
+    std::uint32_t& island = substation_islands[model.buses[bus].substation];
+    island = std::min(island, islands.bus_islands[bus]);
+  }
+  std::ranges::replace(substation_islands, UINT32_MAX, 0);
+  return substation_islands;
+}
+
 }  // namespace ras

@@ -14,5 +14,7 @@ struct Islands {
 };
 
 Islands find_islands(const GridModel& model, const std::vector<bool>& is_branch_in_service);
+/// By substation: the island whose frequency its meter reads, which is the largest among its buses.
+std::vector<std::uint32_t> list_substation_islands(const GridModel& model, const Islands& islands);
 
 }  // namespace ras

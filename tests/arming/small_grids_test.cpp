@@ -59,9 +59,33 @@ TEST_F(SmallGrid, AnotherIslandGivesNeitherFeedersNorGovernorsToALoss) {
   }
 }
 
-TEST_F(SmallGrid, LossOnAnotherIslandIsAlarmedAndShedsNothingOnTheMainOne) {
+TEST_F(SmallGrid, LossOnAnotherIslandIsShedForThereAndNotOnTheMainOne) {
   separate_town();
   settings.balance_margin_percent = 100;
+  const ComputedTable computed = decode_computed_table(make_table_image(compute())).value();
+  const std::vector<FeederId> entry = list_entry(computed, {1});
+  EXPECT_THAT(entry, Each(testing::Lt(4)));
+  EXPECT_GE(get_total_mw(compute().details, entry), 50);
+  EXPECT_EQ(get_assurance(compute().details, Contingencies{0, 1}), Assurance::verified);
+}
+
+TEST_F(SmallGrid, WhatIfSolvesTheFrequencyOfAnotherIsland) {
+  separate_town();
+  model.generators[3] = {1, 50, 150, 1, 600};
+  reset_state();
+  const EntryExplanation armed = explain_entry(model, compute(), Contingencies{1});
+  EXPECT_TRUE(armed.is_secure);
+  EXPECT_LT(armed.min_frequency_hz, 49.9);
+  settings.inhibited_feeders = {0, 1, 2, 3};
+  const EntryExplanation unarmed = explain_entry(model, compute(), Contingencies{1});
+  EXPECT_FALSE(unarmed.is_secure);
+  EXPECT_LT(unarmed.min_frequency_hz, 48.8);
+}
+
+TEST_F(SmallGrid, LossOnAnotherIslandWithNothingToShedIsAlarmed) {
+  separate_town();
+  settings.balance_margin_percent = 100;
+  settings.inhibited_feeders = {0, 1, 2, 3};
   const ComputedTable computed = compute();
   EXPECT_THAT(list_entry(computed, {1}), testing::IsEmpty());
   EXPECT_TRUE(is_alarmed(computed.details, Contingencies{1}));

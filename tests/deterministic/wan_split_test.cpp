@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/deterministic/simulation.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras::sim::deterministic {
 namespace {
@@ -134,6 +135,21 @@ TEST(WanSplitOfOneZone, TableStaysInUseWhileItsTargetsAreInReach) {
       12, R"({at_s = 7, action = "trip", contingencies = [2]})");
   expect_complete_entries(outcome);
   EXPECT_EQ(outcome.physical.shed_mw["default"], 0);
+}
+
+// The detectors keep receiving tables, and the event is stored 260 versions after its own.
+TEST(WanSplitOfDetectors, HistoryHasTheEntryOfAnEventFromEarlyInALongSplit) {
+  SimulatedRun run = simulate_scenario(parse_scenario(R"(
+duration_s = 560
+grid = {substations = 4, zones = 1, feeders = 20, contingencies = 2}
+system = {controllers = 1, telemetry_per_s = 20}
+step = [
+  {at_s = 1, action = "partition", nodes = "detectors", one_way = true},
+  {at_s = 30, action = "trip", contingencies = [0]},
+])"));
+  const auto& episode = run.records["episodes"].at(0);
+  ASSERT_GT(episode.at("version"), 0);
+  EXPECT_KNOWN_BUG(!episode.at("entry_feeders").empty());
 }
 
 }  // namespace

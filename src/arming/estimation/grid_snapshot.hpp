@@ -49,6 +49,14 @@ struct FrequencyTrend {
   TimePoint rate_measured_from{};
 };
 
+/// The measurements of an island other than the main one.
+struct IslandFrequency {
+  /// Its lowest bus.
+  BusIndex first_bus = 0;
+  double frequency_hz = 0;
+  std::optional<FrequencyTrend> trend;
+};
+
 /// What an event or an order has shed, less the supply that was lost.
 struct Imbalance {
   /// Of the detection or the order.
@@ -66,7 +74,7 @@ struct GridSnapshot {
   /// mw is the flow from -> to. A branch is closed if both of its ends are.
   std::vector<PointState> branches;
   std::vector<SubstationHealth> substations;
-  /// The median over the substations; nominal if none reports it.
+  /// The median over the main island's substations; nominal if none reports it.
   double frequency_hz = 0;
   /// Supply has been lost so recently that the frequency does not yet show all of its effect.
   bool has_recent_loss = false;
@@ -87,6 +95,8 @@ struct GridSnapshot {
   std::vector<FeederId> capped_feeders;
   /// The outputs of the units that the storm in progress has tripped. They count towards the cap.
   std::map<UnitId, double> storm_units_mw;
+  /// For each other island in which a substation reports the frequency.
+  std::vector<IslandFrequency> island_frequencies;
 };
 
 /// The model's own state, with every feeder and every generating unit scaled by load_scale.

@@ -1,8 +1,7 @@
 #include "arming/estimation/operating_point.hpp"
 
 #include <cmath>
-
-#include "grid/islands.hpp"
+#include <functional>
 
 namespace ras {
 namespace {
@@ -53,6 +52,13 @@ OperatingPoint make_operating_point(const GridModel& model, const TableDetails& 
   return point;
 }
 
+Islands find_snapshot_islands(const GridModel& model, const GridSnapshot& snapshot) {
+  std::vector<bool> is_closed(snapshot.branches.size());
+  std::transform(snapshot.branches.begin(), snapshot.branches.end(), is_closed.begin(),
+                 std::mem_fn(&PointState::is_closed));
+  return find_islands(model, is_closed);
+}
+
 OperatingPoint restrict_to_main_island(const GridModel& model, OperatingPoint point) {
   const Islands islands = find_islands(model, point.topology.branches);
   for (std::size_t index = 0; index < model.generators.size(); ++index) {
@@ -72,13 +78,22 @@ OperatingPoint restrict_to_main_island(const GridModel& model, OperatingPoint po
 std::vector<ContingencyId> list_islanded_supplies(const GridModel& model, const Topology& topology,
                                                   const FlowSolution& solution) {
   const Islands islands = find_islands(model, topology.branches);
+  std::vector<bool> is_running(islands.first_buses.size());
+  for (std::size_t unit = 0; unit < model.generators.size(); ++unit) {
+    if (solution.generator_output_mw[unit] > 0) {
+      is_running[islands.bus_islands[model.generators[unit].bus]] = true;
+    }
+  }
   std::vector<ContingencyId> islanded;
   for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
     const Contingency& contingency = model.contingencies[id];
+    if (contingency.kind == ContingencyKind::line || contingency.is_retired) {
+      continue;
+    }
     // A supply that is de-energized is expected to return on the main island.
-    if (contingency.kind != ContingencyKind::line &&
-        get_element_flow_mw(contingency, solution) > 0 &&
-        islands.bus_islands[model.generators[contingency.element].bus] != 0) {
+    if (const std::uint32_t island = islands.bus_islands[model.generators[contingency.element].bus];
+        island != 0 && is_running[island] &&
+        (get_element_flow_mw(contingency, solution) > 0 || !topology.is_in_service(contingency))) {
       islanded.push_back(id);
     }
   }

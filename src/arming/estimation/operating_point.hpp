@@ -2,6 +2,7 @@
 
 #include "arming/estimation/grid_snapshot.hpp"
 #include "arming/reporting/table_details.hpp"
+#include "grid/islands.hpp"
 #include "grid/power_flow.hpp"
 
 namespace ras {
@@ -16,6 +17,7 @@ struct OperatingPoint {
 OperatingPoint make_operating_point(const GridModel& model, const GridSnapshot& snapshot);
 /// The state that a table was computed for.
 OperatingPoint make_operating_point(const GridModel& model, const TableDetails& details);
+Islands find_snapshot_islands(const GridModel& model, const GridSnapshot& snapshot);
 /// Without the supplies and the load of the other islands, which have their own frequency.
 OperatingPoint restrict_to_main_island(const GridModel& model, OperatingPoint point);
 /// The losses of supply outside the main island, for which no shed on it makes up.

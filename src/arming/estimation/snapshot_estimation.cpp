@@ -226,17 +226,26 @@ PointState merge_branch_ends(const PointState& from_end, const PointState& to_en
   return {is_closed ? (from_end.mw + to_end.mw) / 2 : 0, is_closed, from_end.is_trusted};
 }
 
-double compute_median_hz(const GridModel& model, std::span<const PointState> frequencies) {
-  std::vector<float> values;
-  for (const PointState& state : frequencies) {
-    if (state.is_trusted) {
-      values.push_back(state.mw);
+/// Each island's is the median of its own substations.
+void estimate_frequencies(const GridModel& model, std::span<const PointState> frequencies,
+                          GridSnapshot& snapshot) {
+  const Islands islands = find_snapshot_islands(model, snapshot);
+  const std::vector<std::uint32_t> substation_islands = list_substation_islands(model, islands);
+  std::map<std::uint32_t, std::vector<float>> values;
+  for (SubstationId substation = 0; substation < frequencies.size(); ++substation) {
+    if (frequencies[substation].is_trusted) {
+      values[substation_islands[substation]].push_back(frequencies[substation].mw);
     }
   }
-  if (values.empty()) {
-    return model.frequency.nominal_hz;
+  snapshot.frequency_hz = model.frequency.nominal_hz;
+  for (auto& [island, island_values] : values) {
+    const double median_hz = select_quantile(std::move(island_values), 0.5);
+    if (island == 0) {
+      snapshot.frequency_hz = median_hz;
+    } else {
+      snapshot.island_frequencies.push_back({islands.first_buses[island], median_hz});
+    }
   }
-  return select_quantile(std::move(values), 0.5);
 }
 
 template <typename Element>
@@ -280,7 +289,7 @@ void complete_snapshot(const GridModel& model, std::span<const PointState> from_
   replace_refuted_supplies(model, load_ratio, load_mw, evidence, snapshot);
   substitute_generators(model, load_ratio, load_mw, snapshot.generators);
   record_low_relays(evidence, sum_mw(snapshot.generators) - load_mw, snapshot.generators);
-  snapshot.frequency_hz = compute_median_hz(model, frequencies);
+  estimate_frequencies(model, frequencies, snapshot);
   report_topology_changes(model, ElementKind::branch, model.branches, snapshot.branches,
                           snapshot.alarms);
   report_topology_changes(model, ElementKind::generator, model.generators, snapshot.generators,

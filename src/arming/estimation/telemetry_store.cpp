@@ -11,6 +11,7 @@
 
 #include "arming/estimation/cross_checks.hpp"
 #include "arming/estimation/open_branches.hpp"
+#include "arming/estimation/operating_point.hpp"
 #include "arming/estimation/snapshot_estimation.hpp"
 #include "arming/reporting/alarm_text.hpp"
 #include "base/doubtful_position.hpp"
@@ -314,6 +315,7 @@ TelemetryStore::TelemetryStore(const GridModel& model)
   for (std::size_t index = 0; index < model.contingencies.size(); ++index) {
     add_point(PointKind::contingency, 0, total_mw, true);
   }
+  assign_island_meters(find_islands(model, Topology(model).branches));
 }
 
 void TelemetryStore::adopt_model(const GridModel& successor) {
@@ -462,7 +464,7 @@ void TelemetryStore::store_sample(const PointSample& sample, bool is_from_ems, T
     if (value != record.value || record.value_at == TimePoint()) {
       record.changed_at = sample.point.kind == PointKind::contingency ? now : sample.measured_at;
       if (sample.point.kind == PointKind::frequency && sample.is_closed) {
-        frequency_meter_.add_sample(value, sample.measured_at);
+        get_local_meter(sample.point.index).add_sample(value, sample.measured_at);
       }
     }
     if (sample.point.kind == PointKind::branch_from || sample.point.kind == PointKind::branch_to) {
@@ -488,11 +490,31 @@ void TelemetryStore::infer_open_branches(TimePoint now) {
     return;
   }
   branches_checked_at_ = now;
-  for (const std::uint32_t branch : find_open_branches(*model_, *this, take_snapshot(now))) {
+  const GridSnapshot snapshot = take_snapshot(now);
+  assign_island_meters(find_snapshot_islands(*model_, snapshot));
+  for (const std::uint32_t branch : find_open_branches(*model_, *this, snapshot)) {
     points_[get_kind_index(PointKind::branch_from)][branch].is_inferred_open = true;
     points_[get_kind_index(PointKind::branch_to)][branch].is_inferred_open = true;
     branch_idled_at_ = now;
   }
+}
+
+void TelemetryStore::assign_island_meters(const Islands& islands) {
+  const std::vector<std::uint32_t> substation_islands = list_substation_islands(*model_, islands);
+  island_buses_.clear();
+  for (SubstationId substation = 0; substation < substation_islands.size(); ++substation) {
+    if (substation_islands[substation] != 0) {
+      island_buses_[substation] = islands.first_buses[substation_islands[substation]];
+    }
+  }
+  std::erase_if(island_meters_, [&](const auto& meter) {
+    return std::ranges::count(std::span(islands.first_buses).subspan(1), meter.first) == 0;
+  });
+}
+
+FrequencyMeter& TelemetryStore::get_local_meter(SubstationId substation) {
+  const auto bus = island_buses_.find(substation);
+  return bus == island_buses_.end() ? frequency_meter_ : island_meters_[bus->second];
 }
 
 void TelemetryStore::advance_switching_times(Duration step) {
@@ -576,6 +598,11 @@ GridSnapshot TelemetryStore::take_snapshot(TimePoint now) const {
   }
   snapshot.frequency_trend =
       frequency_meter_.compute_trend(model_->frequency, now, get_max_report_gap());
+  for (IslandFrequency& island : snapshot.island_frequencies) {
+    if (const auto meter = island_meters_.find(island.first_bus); meter != island_meters_.end()) {
+      island.trend = meter->second.compute_trend(model_->frequency, now, get_max_report_gap());
+    }
+  }
   for (std::size_t index = 0; index < snapshot.generators.size(); ++index) {
     if (!snapshot.generators[index].is_closed) {
       const PointRecord& record = points_[get_kind_index(PointKind::generator)][index];

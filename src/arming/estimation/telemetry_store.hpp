@@ -5,6 +5,7 @@
 
 #include "arming/estimation/frequency_meter.hpp"
 #include "base/points.hpp"
+#include "grid/islands.hpp"
 
 namespace ras {
 
@@ -128,6 +129,8 @@ class TelemetryStore {
   GridSnapshot take_snapshot(TimePoint now) const;
 
  private:
+  void assign_island_meters(const Islands& islands);
+  FrequencyMeter& get_local_meter(SubstationId substation);
   void store_sample(const PointSample& sample, bool is_from_ems, TimePoint now);
   /// When most of the live feeders stepped in one direction; the epoch if they have not lately.
   TimePoint find_load_step(TimePoint now) const;
@@ -150,6 +153,10 @@ class TelemetryStore {
   TimePoint branch_idled_at_{};
   TimePoint branches_checked_at_{};
   FrequencyMeter frequency_meter_;
+  /// For each substation outside the main island: the first bus of its island, and that one's
+  /// meter.
+  std::map<SubstationId, BusIndex> island_buses_;
+  std::map<BusIndex, FrequencyMeter> island_meters_;
 };
 
 }  // namespace ras

@@ -3,7 +3,9 @@
 #include <map>
 #include <set>
 
+#include "arming/estimation/operating_point.hpp"
 #include "arming/optimization/zone_caps.hpp"
+#include "grid/radial_lines.hpp"
 
 namespace ras {
 namespace {
@@ -11,15 +13,36 @@ namespace {
 /// Further below the nominal frequency, an earlier loss is using the headroom.
 constexpr double max_headroom_drop_hz = 0.1;
 
+/// By feeder: whether it is outside the main island, or behind a line that is measured to supply
+/// it.
+std::vector<bool> mark_separated_feeders(const GridModel& model, const GridSnapshot& snapshot) {
+  std::vector<bool> branches = make_operating_point(model, snapshot).topology.branches;
+  const RadialLines radial_lines(model, branches);
+  for (const ContingencyId line : radial_lines.get_lines()) {
+    const std::uint32_t branch = model.contingencies[line].element;
+    if (const PointState& state = snapshot.branches[branch];
+        state.mw * static_cast<float>(radial_lines.get_direction(line)) > 0) {
+      branches[branch] = false;
+    }
+  }
+  const Islands islands = find_islands(model, branches);
+  std::vector<bool> is_separated(model.feeders.size());
+  for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
+    is_separated[feeder] = islands.bus_islands[model.feeders[feeder].bus] != 0;
+  }
+  return is_separated;
+}
+
 /// The load that the substation can be relied on to shed. A reclose may never be ordered.
-double compute_sheddable_mw(const DefaultSubstation& substation, const GridSnapshot& snapshot) {
+double compute_sheddable_mw(const std::vector<bool>& is_separated,
+                            const DefaultSubstation& substation, const GridSnapshot& snapshot) {
   if (snapshot.substations.at(substation.substation) == SubstationHealth::silent) {
     return 0;
   }
   double load_mw = 0;
   for (const DefaultFeeder& listed : substation.feeders) {
     const PointState& point = snapshot.feeders.at(listed.feeder);
-    if (point.is_closed && point.is_sheddable && point.mw > 0 &&
+    if (point.is_closed && point.is_sheddable && point.mw > 0 && !is_separated[listed.feeder] &&
         !std::ranges::binary_search(snapshot.reclosing_feeders, listed.feeder)) {
       load_mw += point.mw;
     }
@@ -192,6 +215,7 @@ std::vector<StackGap> list_stack_gaps(const LocalDefault& local_default, const G
   for (const FeederId feeder : armed_feeders) {
     armed_mw[model.get_feeder_zone(feeder)] += std::max(0.0F, snapshot.feeders[feeder].mw);
   }
+  const std::vector<bool> is_separated = mark_separated_feeders(model, snapshot);
   std::vector<StackGap> gaps;
   for (const DefaultZone& zone : local_default.zones) {
     double room_mw = compute_cap_room_mw(model, snapshot, settings, zone.zone);
@@ -203,7 +227,9 @@ std::vector<StackGap> list_stack_gaps(const LocalDefault& local_default, const G
       unarmed_room_mw -= is_capped ? 0 : unarmed_mw;
       room_mw -= is_capped ? 0 : max_shed_mw;
       const std::int32_t load_kw =
-          is_capped ? 0 : convert_to_default_kw(compute_sheddable_mw(substation, snapshot));
+          is_capped
+              ? 0
+              : convert_to_default_kw(compute_sheddable_mw(is_separated, substation, snapshot));
       if (load_kw < substation.share_kw) {
         gaps.push_back(
             {substation.start_kw + substation.share_kw, substation.share_kw - load_kw, is_capped});

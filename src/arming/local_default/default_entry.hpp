@@ -33,9 +33,10 @@ std::vector<DueFeeder> list_due_feeders(const DefaultCommon& common, const Defau
                                         std::span<const std::int32_t> feeder_kw,
                                         const DefaultState& state = {});
 
-/// The shares that exceed the load of their substation's closed feeders, whose substation is
-/// silent, or whose feeders do not fit in the cap of their zone together with its open ones and
-/// those that table or the previous one can open. A shed on either may be seen by no later table.
+/// The shares that exceed the load of their substation's closed feeders on the main island, whose
+/// substation is silent, or whose feeders do not fit in the cap of their zone together with its
+/// open ones and those that table or the previous one can open. A shed on either may be seen by no
+/// later table.
 std::vector<StackGap> list_stack_gaps(const LocalDefault& local_default, const GridModel& model,
                                       const GridSnapshot& snapshot, const Settings& settings,
                                       const ArmingTable& table = {});

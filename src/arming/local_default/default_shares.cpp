@@ -147,24 +147,21 @@ std::vector<std::optional<double>> rank_feeders(const ArmingTable& light, const 
   return depths;
 }
 
-/// By feeder: whether it is behind a radial line that can supply the main island. Its shed would
-/// not make up for that line. All false if that would leave no feeder for the shares.
-std::vector<bool> mark_separable_feeders(const GridModel& model, const Settings& settings,
-                                         const RadialLines& radial_lines,
+/// By feeder: whether it is behind a radial line that supplies the main island at any of the
+/// levels. Its shed would not make up for that line. All false if that would leave no feeder for
+/// the shares.
+std::vector<bool> mark_separable_feeders(const GridModel& model, const RadialLines& radial_lines,
+                                         std::span<const StudiedLoad> levels,
                                          const std::vector<std::optional<double>>& depths) {
   std::vector<bool> is_separable(depths.size());
   for (const ContingencyId line : radial_lines.get_lines()) {
-    std::vector<FeederId> behind;
-    double light_load_mw = 0;
-    for (FeederId feeder = 0; feeder < depths.size(); ++feeder) {
+    const bool is_supply = std::ranges::any_of(levels, [&](const StudiedLoad& level) {
+      return get_lost_supply_mw(model, radial_lines, level.solution, line) > 0;
+    });
+    for (FeederId feeder = 0; is_supply && feeder < depths.size(); ++feeder) {
       if (radial_lines.is_bus_behind(model.feeders[feeder].bus, line)) {
-        behind.push_back(feeder);
-        light_load_mw +=
-            std::max(0.0, model.feeders[feeder].load_mw) * settings.light_load_percent / 100;
+        is_separable[feeder] = true;
       }
-    }
-    if (sum_radial_capacity_mw(model, settings, radial_lines, line) > light_load_mw) {
-      std::ranges::for_each(behind, [&](FeederId feeder) { is_separable[feeder] = true; });
     }
   }
   for (FeederId feeder = 0; feeder < depths.size(); ++feeder) {
@@ -271,8 +268,8 @@ LocalDefault plan_default_shares(const GridModel& model, const Settings& setting
     local_default.zones[model.get_feeder_zone(feeder)].inhibited_feeders.push_back(feeder);
   }
   const std::vector<std::optional<double>> depths = rank_feeders(light.table, peak.table);
-  stack_shares(model, settings, depths,
-               mark_separable_feeders(model, settings, radial_lines, depths), local_default);
+  stack_shares(model, settings, depths, mark_separable_feeders(model, radial_lines, levels, depths),
+               local_default);
 
   const double max_headroom_mw =
       default_headroom_fraction *

@@ -5,6 +5,7 @@
 #include "arming/ac/ac_study.hpp"
 #include "arming/analysis/entry_physics.hpp"
 #include "arming/analysis/export_losses.hpp"
+#include "arming/estimation/island_views.hpp"
 #include "arming/reporting/generator_advice.hpp"
 #include "arming/reporting/table_report.hpp"
 #include "scheme/table/entry.hpp"
@@ -93,11 +94,9 @@ void add_advice(const GridModel& model, const TableDetails& details,
                                                          limits_mw, explanation.overloads);
 }
 
-}  // namespace
-
-EntrySecurity assess_entry(const GridModel& model, const TableDetails& details,
-                           std::span<const ContingencyId> contingencies,
-                           std::span<const FeederId> feeders, const UnitSet& units) {
+EntrySecurity assess_main_island(const GridModel& model, const TableDetails& details,
+                                 std::span<const ContingencyId> contingencies,
+                                 std::span<const FeederId> feeders, const UnitSet& units) {
   const EntryPhysics physics(model, details, contingencies, units);
   const double load_mw = physics.sum_main_island_mw(feeders);
   const double deficit_mw = physics.get_deficit_mw() - load_mw;
@@ -111,6 +110,38 @@ EntrySecurity assess_entry(const GridModel& model, const TableDetails& details,
           min_frequency_hz <= model.frequency.get_first_stage_hz(),
           model.frequency.nominal_hz + extremes.max_rise_hz,
           extremes.max_rise_hz > get_max_rise_hz(model.frequency)};
+}
+
+/// No headroom is stored for another island, so its frequency alone shows a deficit.
+void add_island(const EntrySecurity& island, EntrySecurity& security) {
+  security.splits_grid |= island.splits_grid;
+  security.max_loading_percent = std::max(security.max_loading_percent, island.max_loading_percent);
+  security.min_frequency_hz = std::min(security.min_frequency_hz, island.min_frequency_hz);
+  security.reaches_underfrequency_stage |= island.reaches_underfrequency_stage;
+  security.max_frequency_hz = std::max(security.max_frequency_hz, island.max_frequency_hz);
+  security.exceeds_frequency_limit |= island.exceeds_frequency_limit;
+}
+
+}  // namespace
+
+EntrySecurity assess_entry(const GridModel& model, const TableDetails& details,
+                           std::span<const ContingencyId> contingencies,
+                           std::span<const FeederId> feeders, const UnitSet& units) {
+  const IslandViews views(model, make_operating_point(model, details));
+  std::vector<ContingencyId> members(contingencies.begin(), contingencies.end());
+  std::erase_if(members, [&](ContingencyId id) { return views.has_contingency(id); });
+  EntrySecurity security = assess_main_island(model, details, members, feeders, units);
+  for (const auto& [island, listed] : views.get_contingencies()) {
+    members.clear();
+    std::ranges::copy_if(contingencies, std::back_inserter(members),
+                         [&](ContingencyId id) { return std::ranges::binary_search(listed, id); });
+    if (!members.empty()) {
+      add_island(
+          assess_main_island(model, views.restrict_details(details, island), members, feeders, {}),
+          security);
+    }
+  }
+  return security;
 }
 
 EntryExplanation explain_entry(const GridModel& model, const ComputedTable& computed,

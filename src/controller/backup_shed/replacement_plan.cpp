@@ -1,6 +1,7 @@
 // The replacement loop: which feeders take the place of the failed ones.
 
 #include "arming/analysis/surplus_limit.hpp"
+#include "arming/estimation/island_views.hpp"
 #include "arming/optimization/makeup.hpp"
 #include "controller/backup_shed/replacement_loop.hpp"
 #include "controller/state/feeder_set.hpp"
@@ -52,7 +53,12 @@ MakeupSelection select_replacement(const GridModel& model, const PlanInputs& inp
   // An area's balance is too coarse for a part of the tolerance.
   const double min_missing_mw = tolerance_mw / (shortfall.failed_feeders.empty() ? 1 : 10);
   const double missing_mw = shortfall.missing_mw - shortfall.expired_mw;
-  if (!shortfall.is_replaceable || missing_mw <= min_missing_mw) {
+  // Only the main island's feeders are candidates, and they make up for no shed on another.
+  const IslandViews islands(model, make_operating_point(model, *shortfall.details));
+  const bool has_island_event = std::ranges::any_of(demand.episode, [&](const EventPointer& event) {
+    return islands.has_contingency(event->record.id.contingency);
+  });
+  if (!shortfall.is_replaceable || has_island_event || missing_mw <= min_missing_mw) {
     return {.is_sufficient = shortfall.missing_mw <= tolerance_mw};
   }
   double caps_mw = 0;

@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "arming/estimation/operating_point.hpp"
 #include "arming/estimation/snapshot_estimation.hpp"
 #include "controller/backup_shed/shed_state.hpp"
 #include "controller/commands/load_pickup.hpp"
@@ -150,7 +151,15 @@ GridSnapshot RestorationPlanner::add_reported_loads(GridSnapshot snapshot) const
 void RestorationPlanner::select_reclosing_feeders(const Owners& pending, GridSnapshot& snapshot) {
   const GridModel& model = context_.model;
   std::map<std::uint64_t, std::vector<FeederId>> restorations;
+  const Islands islands = pending.empty() ? Islands{} : find_snapshot_islands(model, snapshot);
   for (const auto& [feeder, command] : pending) {
+    // A step is sized for the main island's inertia and governors.
+    if (islands.bus_islands[model.feeders[feeder].bus] != 0) {
+      holds_.try_emplace(command->id,
+                         fmt::format("{} is outside the main island",
+                                     get_element_name(model, {ElementKind::feeder, feeder})));
+      continue;
+    }
     const SubstationId substation = model.get_feeder_substation(feeder);
     const Heartbeat& heartbeat = field_monitor_.get_health().substations[substation].heartbeat;
     // One below the committed level lacks that level's conditions for a close.

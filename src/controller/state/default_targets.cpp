@@ -91,8 +91,10 @@ PrefixEntry predict_default_targets(const LocalDefault& local_default,
   for (const DefaultLoss& earlier : std::span(losses).first(losses.size() - 1)) {
     apply_default_loss(local_default.common, {}, earlier, {}, state);
   }
-  // No controller knows a roster, so only the quotas can be predicted.
-  if (names_roster(event)) {
+  // No controller knows a roster, and a loss on another island gets no share.
+  if (names_roster(event) ||
+      (base &&
+       std::ranges::binary_search(base->image.header.island_contingencies, event.id.contingency))) {
     losses.back().shared_kw = max_default_kw;
   }
   std::span<const StackGap> gaps;

@@ -2,6 +2,7 @@
 
 #include "arming/analysis/surplus_limit.hpp"
 #include "arming/compute_table.hpp"
+#include "arming/estimation/island_views.hpp"
 #include "arming/estimation/operating_point.hpp"
 #include "arming/estimation/table_deviation.hpp"
 #include "arming/local_default/default_entry.hpp"
@@ -394,6 +395,10 @@ Computation TableScheduler::make_proposal(const Slot& slot) {
                 *(ac_findings ? ac_findings : inherit_stored_findings(model, previous)));
             publish_import_limit(model, import_limit, revisions, snapshot->time, computed);
             TableHeader full_header = base_header;
+            if (uses_level_1_rule(full_header.format_level)) {
+              full_header.island_contingencies =
+                  IslandViews(model, make_operating_point(model, *snapshot)).list_contingencies();
+            }
             if (credited.local_default) {
               full_header.default_state = estimate_default_state(
                   credited.local_default->common, *snapshot, computed.details.balance_headroom_mw);

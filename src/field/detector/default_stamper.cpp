@@ -52,6 +52,8 @@ void DefaultStamper::rebase(const CachedTable& table) {
     written_base_kw_ = state_.base_kw;
     has_changed_ = true;
   }
+  has_changed_ |= std::exchange(state_.island_contingencies, header.island_contingencies) !=
+                  header.island_contingencies;
   if (header.default_gaps.empty()) {
     table_layout_.reset();
     has_changed_ |= std::exchange(state_.gap_layout, std::nullopt).has_value();
@@ -107,7 +109,8 @@ void DefaultStamper::add_report(const EventRecord& report) {
 // It knows no gain or cap. Too large a sum only passes over some shares.
 std::int64_t DefaultStamper::compute_loss_kw(const EventRecord& report) const {
   const auto supply = state_.supplies.find(report.id.contingency);
-  if (supply == state_.supplies.end() || is_surplus_step(report)) {
+  if (supply == state_.supplies.end() || is_on_other_island(report.id.contingency) ||
+      is_surplus_step(report)) {
     return 0;
   }
   const std::int64_t power_kw = get_removed_kw(report).value_or(supply->second.power_kw);
@@ -126,8 +129,10 @@ std::optional<DefaultStart> DefaultStamper::make_start(const EventRecord& event)
         loss.detected_at < event.detected_at - default_start_lag ? compute_loss_kw(loss) : 0;
   }
   const auto supply = state_.supplies.find(event.id.contingency);
-  return DefaultStart{state_.gap_layout.value_or(
-                          compute_layout_id(state_.default_table.value_or(provisioned_default_))),
+  const std::uint32_t layout = state_.gap_layout.value_or(
+      compute_layout_id(state_.default_table.value_or(provisioned_default_)));
+  // No substation holds the inverted ID, so none sheds a share for a loss on another island.
+  return DefaultStart{is_on_other_island(event.id.contingency) ? ~layout : layout,
                       static_cast<std::int32_t>(std::min<std::int64_t>(start_kw, max_default_kw)),
                       supply != state_.supplies.end() && supply->second.is_inverted};
 }

@@ -33,8 +33,11 @@ class DefaultStamper {
     std::map<ContingencyId, Supply> supplies;
     /// The preferred reports of supplies from base_time on.
     std::vector<EventRecord> losses;
+    /// As in the last table's header.
+    std::vector<ContingencyId> island_contingencies;
 
-    RAS_FIELDS(default_table, gap_layout, base_time, base_kw, supplies, losses)
+    RAS_FIELDS(default_table, gap_layout, base_time, base_kw, supplies, losses,
+               island_contingencies)
   };
 
   explicit DefaultStamper(const TableId& provisioned_default)
@@ -54,6 +57,10 @@ class DefaultStamper {
 
   /// Whether the detector has ever held a table.
   bool has_base() const { return state_.base_time != TimePoint{}; }
+  /// Whether the last table had the contingency outside the main island.
+  bool is_on_other_island(ContingencyId contingency) const {
+    return std::ranges::binary_search(state_.island_contingencies, contingency);
+  }
   /// Absent without has_base. The substations then use their own sums.
   std::optional<DefaultStart> make_start(const EventRecord& event) const;
   /// The same, with the event's start in roster unless that is null.

@@ -101,7 +101,7 @@ void Detector::queue_detections(std::span<const Detection> detections) {
 
 void Detector::report_event(const Detection& detection, TimePoint now) {
   const RosterSummary* const roster =
-      default_stamper_.has_base()
+      default_stamper_.has_base() && !default_stamper_.is_on_other_island(detection.id.contingency)
           ? rosters_.find_roster(detection.id.contingency,
                                  tables_.find_usable(detection.detected_at), events_, now)
           : nullptr;

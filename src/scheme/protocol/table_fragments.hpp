@@ -37,6 +37,9 @@ struct TableHeader {
   std::vector<std::uint32_t> unheard_detectors;
   /// The committed level at the table's computation. It alone decides how the table is evaluated.
   FormatLevel format_level = FormatLevel::level_0;
+  /// The contingencies of other islands, in ascending order. The local default's shares are on the
+  /// main one, and do not make up for them.
+  std::vector<ContingencyId> island_contingencies;
 
   ZoneId get_substation_zone(SubstationId substation, ZoneId provisioned_zone) const {
     const auto listed = substation_zones.find(substation);
@@ -45,7 +48,8 @@ struct TableHeader {
 
   RAS_FIELDS(activation_time, removed_field, covered_counts, default_table, recloses_feeders,
              removed_field, removed_field, default_state, event_sources, default_gaps,
-             protected_feeders, substation_zones, unheard_detectors, format_level)
+             protected_feeders, substation_zones, unheard_detectors, format_level,
+             island_contingencies)
 };
 
 /// The part of a table that field nodes receive, encoded by table/table_codec.hpp. A local

@@ -1617,6 +1617,7 @@ components:
         event_witness_kw: {type: array, items: {type: [integer, "null"]}, description: "The power before each event by a second source, or null."}
         event_manual_shed_kw: {type: array, items: {type: integer}, description: "For each event, the manual shed since its table's snapshot."}
         event_commanded_by: {type: array, items: {type: [string, "null"]}, description: "Each event's commanded_by."}
+        event_has_roster: {type: array, items: {type: boolean}, description: "Whether each event was shed for on its own side of a split WAN. It then adds nothing to a table's entry."}
         standing_contingencies: {type: array, items: *ids, description: "For each event of release 0.1: the earlier contingencies that counted with it in the local default's entry. Empty for later events."}
         carried_event_count: {type: integer, description: "So many events at the start of event_ids were shed for in an earlier episode, and are still open against this version."}
         own_event_times_us: {type: array, items: {type: integer}, description: "The detection time of each event after the carried ones."}

@@ -43,6 +43,8 @@ The same 20 seeds, which were used for tuning. Each row includes those above it.
 - **Dropping the table for every event.** A line's relief is usually near the line, and a small grid's quotas are cut to the storm budget. Three more episodes ended overloaded than with no roster.
 - **Judging a roster by the default's whole stack.** Substations that the last table already knew to be dead made it look like a split, which cost the headroom: 209 MW for 176.
 - **Acting on a roster at once.** Just after the split had ended, one detector of a site named the roster and its partner a table: 799 MW for a loss of 658. Such a report is now held for 85 ms.
+- **Counting such an event as open against the other side's table.** That side hears it in a one-way split. Substations that heard their own event first opened its single entry, and then
+  what it adds to the pair: 316 MW for 256. A table now ignores the event, whose side has shed all of it.
 
 ## Not built
 

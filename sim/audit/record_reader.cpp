@@ -323,11 +323,12 @@ class RecordReader {
                    ? std::optional(record.at(key).at(index).get<std::int32_t>())
                    : std::nullopt;
       };
-      episode.steps.push_back({read_power_kw("event_remaining_kw"),
-                               read_power_kw("event_witness_kw").value_or(0),
-                               read_power_kw("event_manual_shed_kw").value_or(0),
-                               record.contains("event_commanded_by") &&
-                                   !record.at("event_commanded_by").at(index).is_null()});
+      episode.steps.push_back(
+          {read_power_kw("event_remaining_kw"), read_power_kw("event_witness_kw").value_or(0),
+           read_power_kw("event_manual_shed_kw").value_or(0),
+           record.contains("event_commanded_by") &&
+               !record.at("event_commanded_by").at(index).is_null(),
+           record.contains("event_has_roster") && record.at("event_has_roster").at(index) == true});
     }
     for (const json& feeders : record.at("prefix_feeders")) {
       episode.prefix_feeders.push_back(read_feeders(feeders));

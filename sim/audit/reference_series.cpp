@@ -42,7 +42,7 @@ ReferenceTable::RuleInputs ReferenceTable::split_events(const std::vector<RuleEv
   std::int64_t surplus_kw = 0;
   std::map<ContingencyId, std::vector<LevelSeries>> elements;
   for (const RuleEvent& event : events) {
-    if (event.step.is_commanded) {
+    if (event.step.adds_nothing()) {
       continue;
     }
     surplus_kw = std::max(surplus_kw, event.step.manual_shed_kw);

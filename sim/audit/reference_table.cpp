@@ -262,7 +262,7 @@ std::pair<FeederSet, ContingencySet> ReferenceTable::evaluate_events(
   std::int64_t max_depth = 0;
   for (std::size_t count = 1; count <= events.size(); ++count) {
     if (uses_running_maximum_
-            ? events[count - 1].is_recovery() || events[count - 1].step.is_commanded
+            ? events[count - 1].is_recovery() || events[count - 1].step.adds_nothing()
             : count < events.size()) {
       continue;
     }

@@ -27,6 +27,10 @@ struct StepDetails {
   std::int64_t manual_shed_kw = 0;
   /// It has commanded_by.
   bool is_commanded = false;
+  /// Its own side of a split has shed for it.
+  bool has_roster = false;
+
+  bool adds_nothing() const { return is_commanded || has_roster; }
 };
 
 /// An event as the rule takes it.

@@ -7,6 +7,7 @@
 #include "controller/api/statement_documents.hpp"
 #include "controller/state/feeder_set.hpp"
 #include "scheme/protocol/balance_step.hpp"
+#include "scheme/protocol/default_layout.hpp"
 
 namespace ras::api {
 namespace {
@@ -210,9 +211,11 @@ Json convert_episode(const EpisodeSummary& episode) {
   for (const CarriedEvent& carried : episode.carried_events) {
     carried_feeders = unite_feeders(carried_feeders, carried.feeders);
     add_event(carried, carried_feeders, episode.table.version, {});
+    document["event_has_roster"].push_back(carried.has_roster);
   }
   for (std::size_t index = 0; index < episode.events.size(); ++index) {
     const EventRecord& event = episode.events[index];
+    document["event_has_roster"].push_back(names_roster(event));
     add_event(event, episode.whole_entries[index], episode.prefix_entries[index].table.version,
               event.stored_standing_contingencies);
     document["own_event_times_us"].push_back(to_microseconds(event.detected_at));

@@ -3,6 +3,7 @@
 #include "controller/state/default_targets.hpp"
 #include "controller/state/feeder_set.hpp"
 #include "controller/state/statements.hpp"
+#include "scheme/protocol/default_layout.hpp"
 #include "scheme/protocol/handover.hpp"
 #include "scheme/table/entry.hpp"
 
@@ -17,7 +18,8 @@ CarriedEvent make_carried_event(const EventRecord& event, std::vector<FeederId> 
           event.witness_kw,
           event.manual_shed_kw,
           {},
-          event.commanded_by};
+          event.commanded_by,
+          names_roster(event)};
 }
 
 void assign_carried_part(StoredEvent& event, const EventPrefix& prefix, const History& history,

@@ -109,9 +109,12 @@ struct CarriedEvent {
   UnitSet units;
   /// Its EventRecord's.
   std::optional<EventId> commanded_by;
+  /// See names_roster.
+  bool has_roster = false;
 
   bool operator==(const CarriedEvent&) const = default;
-  RAS_FIELDS(id, feeders, power_kw, remaining_kw, witness_kw, manual_shed_kw, units, commanded_by)
+  RAS_FIELDS(id, feeders, power_kw, remaining_kw, witness_kw, manual_shed_kw, units, commanded_by,
+             has_roster)
 };
 
 /// An episode is a run of events that are open against one version, and use it.

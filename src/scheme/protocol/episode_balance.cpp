@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "scheme/protocol/balance_step.hpp"
+#include "scheme/protocol/default_layout.hpp"
 #include "scheme/table/radial_chain.hpp"
 #include "scheme/table/unit_rule.hpp"
 
@@ -40,7 +41,9 @@ EntryExtent EpisodeBalance::evaluate_events(const CommonSection& common,
 EntryExtent EpisodeBalance::append_events(const CommonSection& common,
                                           std::span<const EventRecord> events) {
   for (const EventRecord& event : events) {
-    if (event.commanded_by) {
+    // The side of a split that names a roster sheds the whole loss, and none of this table's
+    // targets.
+    if (event.commanded_by || names_roster(event)) {
       continue;
     }
     add_event(common, event);

@@ -244,11 +244,14 @@ def check_scenario(name, records):
 
 
 def needs_processes(name):
-    """Two scenarios cover all that only real processes add to unit trips. Those of ten minutes
-    are too long for the test suite."""
+    """Two scenarios cover all that only real processes add to unit trips. The splits need a
+    larger grid, and most of them ten minutes."""
     if load_scenario(name)["duration_s"] > MAX_REAL_DURATION_S:
         return False
-    return not name.startswith("units/") or name in ("units/jammed_unit", "units/leader_killed")
+    return not name.startswith(("units/", "splits/")) or name in (
+        "units/jammed_unit",
+        "units/leader_killed",
+    )
 
 
 @pytest.mark.parametrize("name", filter(needs_processes, NAMES))

@@ -54,7 +54,7 @@ Then 80 new seeds (`--mix units --first-seed 32000`) had 1,334 episodes and 841 
 
 | seed | violation | diagnosis |
 | --- | --- | --- |
-| 32059 | A unit was not commanded | It had tripped by itself 2 ms after the line, so its breaker was open. The audit's deadline does not allow for that. |
+| 32059 | A unit was not commanded | It had tripped by itself 2 ms after the line, so its breaker was open. The audit's deadline now allows for that. |
 | 32002 | 586 MW for an entry of 552 | A storm of 11 losses across a change of table, with no unit armed. |
 | 32005 | A report of 60.3 MW for a loss of 52.4 | The load had stepped 1.1 s before, and the audit allows 1 s. No unit was involved. I did not find why the relays' value was that old. |
 

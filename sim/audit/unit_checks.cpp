@@ -18,7 +18,9 @@ void check_unit_deadline(const Audit& audit, const ExpectedShed& shed, UnitId un
   });
   const auto time =
       command == run.unit_commands.end() ? std::nullopt : std::optional(command->time);
-  const Verdict verdict(time && *time <= loss.time + run.trip_deadline,
+  // A substation does not command a unit that has just tripped by itself.
+  const TimePoint deadline = loss.time + run.trip_deadline;
+  const Verdict verdict((time && *time <= deadline) || run.is_open(unit, deadline),
                         [&] { return find_missed_unit(run, shed, unit); });
   if (!audit.findings.check(
           "P2 unit deadline", verdict, "event {}: unit {} was {} on version {}", loss.name,

@@ -35,7 +35,7 @@ The same 20 seeds, which were used for tuning. Each row includes those above it.
 | Rosters, and no credit for a substation that receives no tables. A roster replaces the table if a tenth of the stack is out of reach, and grants its own fraction of the headroom | 1 | 14 | 973 | 50.74 |
 | It replaces the table only if that event's targets are out of reach, and grants no headroom | 0 | 9 | 488 | 50.85 |
 
-[Figures](../docs/figures.md#splits) has new seeds. The two parts of each row were not measured apart.
+[Figures](../docs/figures.md#splits) has new seeds. On those 555 episodes the frequency loop alone, before rosters, left 7 under the stage, and shed 17,457 MW; with rosters it shed 134 MW. The two parts of each row were not measured apart.
 
 ## What failed
 

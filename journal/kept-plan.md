@@ -6,7 +6,9 @@ Each table was planned and proved from nothing. With 600 contingencies on a publ
 Pairs and triples took over 90% of it. Most single entries also changed in every table, so a substation could trip nothing before it knew the version.
 
 The goals, against release 0.2: a tenth of the CPU time on the critical path, half of it in all, and half the wall time for a cold table. That was to cost at most 3% more MW on generated grids
-and 8% on public ones. [Figures](../docs/figures.md#table-time) has the result. **Two goals were missed:** the tenth with 300 contingencies, and any proof of triples in the tables of a large grid.
+and 8% on public ones. [Figures](../docs/figures.md#table-time) has the result. The tenth is about reached on the three heaviest grids with 600 contingencies.
+**It is missed on the lighter ones,** which take a sixth to a ninth, or all of the old time where each table still proves its triples. Their cold tables are not halved either, because they try that proof.
+**No table of a large grid verifies its triples.**
 
 ## Method
 
@@ -31,6 +33,15 @@ Each row adds to the one above.
 | Repair a single at half of its gap, and not at its limit | | | | | Rated grid: 821 to 563, and half the work for triples. None on the public grids. |
 
 The screen and the two bounds changed no count of amendments or alarms on those four grids.
+
+Before the last two rows, three alternated runs on an idle host, with 8 threads and new seeds, gave these wall times in ms:
+
+| | as600 | p600 | ps600 | as600u | p600u |
+| --- | --- | --- | --- | --- | --- |
+| Release 0.2 | 1,998 to 2,149 | 1,329 to 2,100 | 2,911 to 6,256 | | |
+| Steady, mean | 301 to 334 | 198 to 297 | 436 to 682 | 540 to 624 | 334 to 399 |
+| After a line has opened | 332 to 386 | 325 to 412 | 478 to 576 | 502 to 757 | 439 to 571 |
+| Cold | 775 to 875 | 645 to 770 | 766 to 873 | 839 to 994 | 597 to 770 |
 
 ## Singles: adjust, and review in turns
 

@@ -1,7 +1,9 @@
 // P8 and P9: how the grid fared, from the grid simulator's own solution.
 
+#include <numeric>
 #include <ranges>
 
+#include "grid/frequency_response.hpp"
 #include "grid/islands.hpp"
 #include "grid/power_flow.hpp"
 #include "sim/audit/promise_checks.hpp"
@@ -46,9 +48,9 @@ bool has_unused_substation(const RunRecords& run, const ExpectedShed& shed) {
   return false;
 }
 
-/// Whether the losses cut off a unit that no contingency accounts for, such as a plant that loses
-/// its last parallel circuit.
-bool separates_generation(const GridModel& grid, const ContingencySet& losses) {
+/// The drop of the frequency that is due to the units which the losses cut off, and which no
+/// contingency accounts for, such as a plant that loses its last parallel circuit.
+double compute_separation_drop_hz(const GridModel& grid, const ContingencySet& losses) {
   Topology topology(grid);
   const Islands before = find_islands(grid, topology.branches);
   for (const ContingencyId id : losses) {
@@ -60,9 +62,33 @@ bool separates_generation(const GridModel& grid, const ContingencySet& losses) {
     }
   }
   const Islands after = find_islands(grid, topology.branches);
-  return std::ranges::any_of(grid.generators, [&](const Generator& generator) {
-    return before.bus_islands[generator.bus] == 0 && after.bus_islands[generator.bus] != 0;
-  });
+  double separated_mw = 0;
+  for (std::size_t unit = 0; unit < grid.generators.size(); ++unit) {
+    if (const BusIndex bus = grid.generators[unit].bus;
+        before.bus_islands[bus] == 0 && after.bus_islands[bus] != 0) {
+      separated_mw += grid.generators[unit].output_mw;
+      topology.generators[unit] = false;
+    }
+  }
+  const std::vector<double> loads_mw = get_nominal_loads(grid);
+  const FrequencyResponse response = compute_frequency_response(
+      grid, topology, std::reduce(loads_mw.begin(), loads_mw.end()), get_nominal_setpoints(grid));
+  return compute_max_drop_hz(response, separated_mw, 0, 0s);
+}
+
+ContingencySet list_open_contingencies(const ExpectedShed& shed) {
+  const auto contingencies = shed.open_losses | std::views::transform(&Loss::contingency);
+  return {contingencies.begin(), contingencies.end()};
+}
+
+/// A table states no deficit for such a plant, so its loss must account for the low frequency.
+Excuse find_separated_plant(const RunRecords& run, const ExpectedShed& shed, double nadir_hz) {
+  const ContingencySet open = list_open_contingencies(shed);
+  const double first_stage_hz = run.grid.frequency.get_first_stage_hz();
+  return excuse_if(shed.table != nullptr && nadir_hz <= first_stage_hz &&
+                       shed.table->rule.is_alarmed(open) &&
+                       nadir_hz + compute_separation_drop_hz(run.grid, open) > first_stage_hz,
+                   "the table had alarmed the case, and its lines cut off a plant");
 }
 
 /// What the table itself stated, before the loss, that it could not secure.
@@ -71,8 +97,7 @@ Excuse find_table_statement(const RunRecords& run, const ExpectedShed& shed,
   if (shed.table == nullptr) {
     return nullptr;
   }
-  const auto contingencies = shed.open_losses | std::views::transform(&Loss::contingency);
-  const ContingencySet open(contingencies.begin(), contingencies.end());
+  const ContingencySet open = list_open_contingencies(shed);
   const auto is_closed = [&](auto actuator) {
     return !run.is_open(actuator, shed.loss->time + overlap_window);
   };
@@ -86,8 +111,6 @@ Excuse find_table_statement(const RunRecords& run, const ExpectedShed& shed,
                     !has_unused_substation(run, shed),
                 is_frequency_secure ? "the table had alarmed the case"
                                     : "the table had alarmed the case, and stated a deficit"),
-      excuse_if(rule.is_alarmed(open) && separates_generation(run.grid, open),
-                "the table had alarmed the case, and its lines cut off a plant"),
       excuse_if(is_frequency_secure && (!shed.withheld_feeders.empty() || has_withheld_unit ||
                                         std::ranges::any_of(shed.alternative_feeders, is_closed)),
                 "the storm budget withheld relief"),
@@ -176,11 +199,48 @@ Excuse find_insecurity_excuse(const Audit& audit, const Outcome& outcome, bool i
   return choose_excuse(excuse_if(is_frequency_secure && has_only_base_overloads(outcome, sheds),
                                  "the table had alarmed the branch as overloaded with no event"),
                        find_in_sheds(find_table_statement, is_frequency_secure),
+                       find_in_sheds(find_separated_plant, outcome.min_frequency_hz),
                        find_in_sheds(find_missed_target),
                        excuse_if(!is_frequency_secure || !has_ignored_reclose(run, outcome),
                                  find_in_sheds(find_unmeasured_change)),
                        find_default_limit(run, sheds, is_loading_secure, is_frequency_secure),
                        find_default_disagreement(run, *outcome.losses.front()));
+}
+
+/// An alarm counts only if it is of the lines that have made a new island, or of the losses outside
+/// the main island.
+Excuse find_island_excuse(const Audit& audit, const Outcome& outcome,
+                          const Outcome::Island& island) {
+  const RunRecords& run = audit.run;
+  const auto is_cause = [&](const Loss* loss) {
+    const Contingency& contingency = run.grid.contingencies[loss->contingency];
+    const auto sample = run.samples.lower_bound(loss->time);
+    return island.is_new ? contingency.kind == ContingencyKind::line
+                         : sample != run.samples.end() &&
+                               sample->second.island_frequencies_hz.contains(
+                                   run.grid.detector_sites[contingency.detector_site]);
+  };
+  Excuse excuse = find_insecurity_excuse(audit, outcome, true, false);
+  for (const Loss* const loss : outcome.losses | std::views::filter(is_cause)) {
+    const ExpectedShed& shed = audit.sheds[loss->index];
+    if (shed.table == nullptr) {
+      const auto is_degraded = [&](NodeId node) { return run.is_degraded(node, *loss); };
+      excuse =
+          choose_excuse(excuse, excuse_if(std::ranges::any_of(run.list_substations(), is_degraded),
+                                          "the local default protects no other island"));
+      continue;
+    }
+    ContingencySet causes;
+    for (const Loss* const open : shed.open_losses | std::views::filter(is_cause)) {
+      causes.insert(open->contingency);
+    }
+    excuse = choose_excuse(
+        excuse,
+        excuse_if(shed.table->rule.is_alarmed(causes), "the table had alarmed the island's losses"),
+        excuse_if(!shed.table->rule.is_checked(causes),
+                  "the table does not vouch for an island after so many losses"));
+  }
+  return excuse;
 }
 
 /// A target that has been open since before the table's snapshot sheds nothing. One that a
@@ -238,13 +298,12 @@ void check_outcomes(const Audit& audit) {
       const bool is_secure = island.is_energized &&
                              island.min_frequency_hz > frequency.get_first_stage_hz() &&
                              island.max_frequency_hz <= max_island_pu * frequency.nominal_hz;
-      // A table vouches for an island as it does for a branch: only in the sets that it verifies.
-      audit.findings.check(
-          "P8 secure island",
-          {is_secure, [&] { return find_insecurity_excuse(audit, outcome, false, true); }},
-          "after the {} events from {} an island was {} from {:.2f} to {:.2f} Hz",
-          outcome.losses.size(), first.name, island.is_energized ? "running" : "de-energized",
-          island.min_frequency_hz, island.max_frequency_hz);
+      audit.findings.check("P8 secure island",
+                           {is_secure, [&] { return find_island_excuse(audit, outcome, island); }},
+                           "after the {} events from {} an island was {} from {:.2f} to {:.2f} Hz",
+                           outcome.losses.size(), first.name,
+                           island.is_energized ? "running" : "de-energized",
+                           island.min_frequency_hz, island.max_frequency_hz);
     }
     if (verdict.excuse == unverified_excuse) {
       check_overload_alarm(audit, outcome);

@@ -92,6 +92,15 @@ TEST_F(InsecureGridTest, AlarmExcusesALowFrequencyOnlyIfTheTableStatedADeficit) 
   EXPECT_THAT(list_violated_promises(), ElementsAre());
 }
 
+TEST_F(InsecureGridTest, AlarmOfAnotherLossExcusesNoCollapsedIsland) {
+  tables_["7"]["details"]["alarmed_cases"] = {{0}, {1}};
+  json& islands = records_["physics"][0]["islands"] = json::parse(R"([{"is_new": false,
+      "is_energized": true, "min_frequency_hz": 49.5, "max_frequency_hz": 50}])");
+  EXPECT_THAT(list_violated_promises(), ElementsAre());
+  islands[0]["min_frequency_hz"] = 47.5;
+  EXPECT_THAT(list_violated_promises(), ElementsAre("P8"));
+}
+
 TEST_F(InsecureGridTest, UnverifiedOverloadMustBeAlarmedAndIsNoExcuseForANamedGroup) {
   records_["physics"][0]["max_loading_percent"] = 130;
   json& details = tables_["7"]["details"];

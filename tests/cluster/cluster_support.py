@@ -25,7 +25,13 @@ TIME_DEPENDENT_RULES = {
     *("P2 trip deadline", "P2 default deadline", "P3 first report", "P3 final report"),
     *("P5 lower bound", "P6 tables flow", "P6 degraded flag", "P8 detected loss", "P8 secure grid"),
     *("P1 mixed alarm", "P5 shortfall alarm", "P8 lost site alarm", "P8 outdated alarm"),
-    *("P8 overload alarm", "P9 withheld relief", "expect limit", "run complete"),
+    *(
+        "P8 secure island",
+        "P8 overload alarm",
+        "P9 withheld relief",
+        "expect limit",
+        "run complete",
+    ),
     # A stalled plant opens its breakers late, so the loop measures the same deficit again.
     "P8 frequency loop bound",
     *("P2 unit deadline", "P5 generation total"),

@@ -45,3 +45,36 @@ On a generated grid of the same size, tables took 731 ms at the median, and the 
 event. A tenth of the host's time went to clearing new pages for them.
 
 I first concluded that half of the detectors wait for the disk at any time. That came from the kernel's delay accounting, which in another run gave 3,612 waiting threads for 951 processes. The tool now samples the threads' states.
+
+## With kept plans, leases and unit trips
+
+The first three runs ran out of the machine's 62 GB. Tables now arrived, so each field node held seven decoded ones: 19 MB in a substation and up to 52 MB in a detector.
+With replaced tables kept compressed, a run takes 39 to 49 GB. The same scenario as above then gave:
+
+| phase, in ms | limit | half | 90% | last | why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| A controller computes a table | 15 | 682 | 2,167 | 3,432 | No free core: the five got 4.4 cores, and waited for 9.9. |
+| The controllers have stored it, since the first | 80 | 56 | 1,614 | 4,182 | Probably the shared disk, on which 380 substation threads were waiting. |
+| From one push to the next | 2,000 | 3,108 | 4,603 | 6,438 | Both of those. The median table is now pushed 410 ms before its activation. |
+| A node is armed, since the first push | 110 | 886 | 2,130 | 3,157 | No free core. |
+| A substation has tripped, since the loss | 12, 28, 49 | 88 | 89 | 90 | Still a hold. I did not record whether leases had expired or the candidates differed. |
+| A controller has reported a target | Twice that | 103 | 110 | 132 | The same hold. |
+
+| role | cores | of that in the kernel | threads waiting for a core | for the disk | kbit/s received on each plane |
+| --- | --- | --- | --- | --- | --- |
+| Controller | 4.4 | 22% | 10 | 2 | 60,307 |
+| Detector | 7.0 | 21% | 387 | 28 | 593 |
+| Substation | 9.3 | 32% | 265 | 382 | 254 |
+| Test bed | 6.7 | 65% | 845 | 18 | |
+
+Two further runs of 75 s registered every unit, had three losses within 200 ms, and killed the leader 0.4 s before a loss:
+
+| grid | between pushes, median | trip above its path: half, 90%, last | violations |
+| --- | --- | --- | --- |
+| case2869pegase | 3,138 ms | 10, 80, 333 ms | 458 late reports. 152 commands for a loss came after its feeders had opened; they were closed by hand 2.7 s after it. 56 trips of the last loss were not in the history 4 s later. |
+| ACTIVSg2000, stressed | 2,200 ms | 2.5, 4.3, 116 ms | 2 late trips. The loss after the leader's death tripped on two versions. |
+
+No trip used the local default. In all three runs the emulator itself delivered 81 to 163 ms late, so they do not show whether the scheme or the host caused those violations. None is diagnosed.
+
+**What stands in the way.** One host is now saturated by its field nodes: 16 cores, largely for decoding a table that has barely changed, of which the storm terms are 80 to 93%. The controllers, which would have machines of their own,
+get the rest. The next steps are smaller storm terms, then a run with the controllers on other machines.

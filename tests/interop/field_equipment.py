@@ -49,6 +49,8 @@ class FieldEquipment:
         # When each open feeder was first published as open.
         self.opening_times = {}
         self.tripped_at = None
+        # When the last relay's message of that trip had been sent.
+        self.trip_published_at = None
         # By gocbRef: each control block numbers its own states.
         self.state_numbers = Counter()
         self.lock = threading.Lock()
@@ -68,6 +70,7 @@ class FieldEquipment:
         with self.lock:
             self.tripped_at = time.time()
             self.publish_all()
+            self.trip_published_at = time.time()
 
     def wait_for_trips(self, loss_time):
         wait_for_shed(lambda: self.trips, loss_time)

@@ -86,7 +86,8 @@ def test_two_masters_read_the_arming_and_the_time_tagged_trips(namespace, site, 
     feeders = list(equipment.trips)
     equipment.check_shed_deadline(feeders, equipment.tripped_at)
     assert points[ARMED_MW].scaled_value == pytest.approx(FEEDER_MW * len(feeders), rel=0.01)
-    assert times[FIRST_EVENT] == pytest.approx(equipment.tripped_at, abs=0.002)
+    # The event has the time of the relays' message, which this process can be delayed in sending.
+    assert equipment.tripped_at - 0.002 <= times[FIRST_EVENT] <= equipment.trip_published_at + 0.002
     for address in feeder_addresses:
         assert (
             times[FIRST_EVENT] <= times[address] == other_times[address] <= times[FIRST_EVENT] + 0.4

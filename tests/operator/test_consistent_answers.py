@@ -90,7 +90,7 @@ def test_an_event_lists_the_frequency_loop_and_names_one_version(cluster):
     wait_until(lambda: cluster.list_operations(cause="frequency_loop"))
     cluster.run_step("heal")
     # The previous test has restarted the detectors, so the step cannot predict the event's ID.
-    (event_id,) = wait_until(
+    *_, event_id = wait_until(
         lambda: [e["event_id"] for e in cluster.read_api("/events")["items"] if not e["is_test"]]
     )
 

@@ -43,7 +43,7 @@ std::vector<FeederId> list_added_feeders(const ArmingTable& table, const Conting
   for (std::size_t index = 0; members.size() > 1 && !feeders.empty() && index < members.size();
        ++index) {
     std::vector<ContingencyId> subset = members;
-    subset.erase(subset.begin() + index);
+    subset.erase(subset.begin() + static_cast<std::ptrdiff_t>(index));
     std::erase_if(feeders, [entry = get_entry(table, subset)](FeederId feeder) {
       return std::ranges::binary_search(entry, feeder);
     });

@@ -47,6 +47,7 @@ and would halve it for a unit at half load. So the cap and the 5% are of the out
 | No line had units for 60 s after a restoration | The search had run on a table whose units could not be used, and nothing started another. | Search when a unit becomes usable. |
 | Relief of up to 126 MW on a table from a minute before | An unrated line counts as carrying power only above a tenth of the grid's load, so after a restart it never returned. I first blamed a second opening of the same element; that fix alone changed nothing. | Judge a line by the power that it lost. |
 | The same, with the element silent or unloaded | Only telemetry knew of the return. | Ask the table of the latest loss. |
+| A jammed unit was not replaced if a supply was lost too (a tester's case: 125% in 12 of 12 seeds) | Its governor had raised each other unit beyond the 3% bound, and the entry had planned the nadir at the security limit, which bounded the replacement too. | Count a candidate at the snapshot, and allow half of the gap to the first stage. 12 of 12 end secure, at 49.25 Hz or more. I did not measure the two changes apart. |
 | The audit's rule and the product's differed on random tables | The product counted a commanded report as shared supply. The audit could omit both a radial line and a supply behind it. | Both fixed; 100,000 tables agree. |
 | A scenario jammed the wrong unit on real processes | Among equal units, the meters' noise chooses. | A generated plant's units differ. |
 

@@ -63,6 +63,18 @@ TEST(UnitScheme, ScenarioSelectsALineWhoseEntryHasOnlyAUnit) {
   EXPECT_THAT(run.records["steps"].at(0).at("contingencies"), testing::Contains(10));
 }
 
+// The governors load the other units, and the entry has planned the nadir at the security limit.
+TEST(UnitScheme, JammedUnitIsReplacedWhileASupplyIsLost) {
+  SimulatedRun run = simulate_plants(R"(
+      duration_s = 10
+      step = [{at_s = 3, action = "jam_breakers", units = [11]},
+              {at_s = 5, action = "trip", contingencies = [10, 3], offsets_ms = [0, 120]}])");
+  EXPECT_THAT(run.findings.violations, IsEmpty());
+  const audit::PhysicalOutcome& outcome = run.findings.physical_outcome;
+  EXPECT_TRUE(outcome.is_secure()) << audit::format_outcome(outcome);
+  EXPECT_EQ(run.records["actuators"].back().at("cause"), "makeup");
+}
+
 TEST(UnitScheme, PlantThatIsNotHeardIsNotReliedOn) {
   SimulatedRun run = simulate_plants(R"(
       duration_s = 12

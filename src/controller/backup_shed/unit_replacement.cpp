@@ -1,6 +1,7 @@
 #include "controller/backup_shed/unit_replacement.hpp"
 
 #include <cmath>
+#include <numeric>
 
 #include "arming/analysis/surplus_limit.hpp"
 #include "arming/optimization/makeup.hpp"
@@ -19,6 +20,8 @@ namespace {
 constexpr std::size_t ranked_unit_count = BreakerOrder::max_unit_count / 2;
 /// Two sets whose remaining overloads differ by less are compared by their cost.
 constexpr double overload_resolution_mw = 0.01;
+/// A unit that has risen by more than this factor since the snapshot has been dispatched.
+constexpr double max_governor_growth = 1.25;
 
 struct CandidateUnit {
   UnitId id{};
@@ -28,6 +31,8 @@ struct CandidateUnit {
   double relief = 0;
   /// By branch.
   std::vector<double> flow_changes_mw;
+  /// What it counts towards the entry: its output before the governors answered the losses.
+  double counted_mw = 0;
 };
 
 /// By branch: the flow that needs no relief.
@@ -57,13 +62,16 @@ class ReplacementSearch {
                     const TableDetails& details)
       : model_(model),
         point_(point),
+        details_(details),
         power_flow_(model, point.topology),
         flows_mw_(power_flow_.solve(point.feeder_mw, point.generator_mw).branch_flow_mw),
         allowed_mw_(list_allowed_flows_mw(model, details, power_flow_)) {}
 
+  /// max_mw bounds the present output, and shortfall.max_mw the counted one.
   UnitReplacement select_units(const PlanInputs& inputs, const UnitShortfall& shortfall,
                                double max_mw) {
     max_mw_ = max_mw;
+    max_counted_mw_ = shortfall.max_mw;
     rank_candidates(inputs, shortfall);
     for (std::uint32_t branch = 0; branch < flows_mw_.size(); ++branch) {
       double max_flow_mw = std::abs(flows_mw_[branch]);
@@ -92,6 +100,7 @@ class ReplacementSearch {
     double output_mw = 0;
     double cost = 0;
     double overload_mw = 0;
+    double counted_mw = 0;
   };
 
   /// By bus: how much 1 MW less generation there lowers the overloaded branches' flows in all.
@@ -116,11 +125,16 @@ class ReplacementSearch {
       const double output_mw = point_.generator_mw[index];
       const double relief = reliefs[model_.generators[index].bus];
       const auto commanded = shortfall.openings.find(unit.generator);
-      if (output_mw <= max_mw_ && relief > settings.min_relief_percent / 100 &&
-          point_.topology.generators[index] &&
+      const double table_mw =
+          index < details_.generator_mw.size() ? details_.generator_mw[index] : 0;
+      const double counted_mw =
+          std::clamp(table_mw, std::min(output_mw, output_mw / max_governor_growth), output_mw);
+      if (output_mw <= max_mw_ && counted_mw <= max_counted_mw_ &&
+          relief > settings.min_relief_percent / 100 && point_.topology.generators[index] &&
           (commanded == shortfall.openings.end() || may_command_again(commanded->second)) &&
           is_unit_available(model_, inputs.state, settings, power_flow_, unit.generator)) {
-        candidates_.push_back({unit.generator, output_mw, unit.cost * output_mw, relief});
+        candidates_.push_back(
+            {unit.generator, output_mw, unit.cost * output_mw, relief, {}, counted_mw});
       }
     }
     std::ranges::stable_sort(candidates_, std::greater(), &CandidateUnit::relief);
@@ -164,12 +178,14 @@ class ReplacementSearch {
   void extend_selection(std::size_t first_index, const Choice& choice) {
     for (std::size_t index = first_index; index < candidates_.size(); ++index) {
       const CandidateUnit& unit = candidates_[index];
-      if (choice.output_mw + unit.output_mw > max_mw_) {
+      if (choice.output_mw + unit.output_mw > max_mw_ ||
+          choice.counted_mw + unit.counted_mw > max_counted_mw_) {
         continue;
       }
       add_flow_changes(unit, 1);
       const Choice extended{choice.mask | 1U << index, choice.output_mw + unit.output_mw,
-                            choice.cost + unit.cost, sum_overloads_mw()};
+                            choice.cost + unit.cost, sum_overloads_mw(),
+                            choice.counted_mw + unit.counted_mw};
       const double gain_mw = best_.overload_mw - extended.overload_mw;
       if (gain_mw > overload_resolution_mw || (gain_mw >= 0 && extended.cost < best_.cost)) {
         best_ = extended;
@@ -183,10 +199,12 @@ class ReplacementSearch {
 
   const GridModel& model_;
   const OperatingPoint& point_;
+  const TableDetails& details_;
   const PowerFlow power_flow_;
   std::vector<double> flows_mw_;
   const std::vector<double> allowed_mw_;
   double max_mw_ = 0;
+  double max_counted_mw_ = 0;
   std::vector<CandidateUnit> candidates_;
   /// Those that some subset of candidates_ can leave above allowed_mw_.
   std::vector<std::uint32_t> watched_branches_;
@@ -260,11 +278,14 @@ UnitReplacement select_unit_replacement(const GridModel& model, const PlanInputs
     return {};
   }
   // The entry has planned for this loss, but a later table can have granted its headroom again.
+  // An entry with a lost supply plans the nadir at the security limit, so any error of the estimate
+  // would forbid its own unit. The replacement may use half of the gap to the first stage.
   const FrequencyModel& frequency = model.frequency;
-  const double max_mw =
-      std::min({shortfall.max_mw, compute_free_cap_mw(model, inputs.state) / max_load_growth,
-                compute_max_pickup_mw(model, inputs.state,
-                                      frequency.nominal_hz - frequency.security_limit_hz)});
+  const double min_frequency_hz =
+      std::midpoint(frequency.security_limit_hz, frequency.get_first_stage_hz());
+  const double max_mw = std::min(
+      {compute_free_cap_mw(model, inputs.state) / max_load_growth,
+       compute_max_pickup_mw(model, inputs.state, frequency.nominal_hz - min_frequency_hz)});
   UnitReplacement replacement =
       ReplacementSearch(model, point, details).select_units(inputs, shortfall, max_mw);
   if (!replacement.order.units.empty()) {

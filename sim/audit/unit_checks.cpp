@@ -222,7 +222,8 @@ void check_generation_total(const Audit& audit, std::span<const ExpectedShed> sh
                              excuse_if(is_within(tripped_mw, min_mw, entry_mw + alternative_mw),
                                        "another event was simultaneous or still in flight"));
       });
-  audit.findings.check("P5 generation total", verdict,
+  audit.findings.check(measured_mw < entry_mw ? "P5 generation deficit" : "P5 generation excess",
+                       verdict,
                        "episode of event {}: {:.1f} MW of units tripped, for an entry of {:.1f} MW",
                        losses.front()->name, measured_mw, entry_mw);
 }

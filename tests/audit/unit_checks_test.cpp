@@ -99,7 +99,7 @@ TEST_F(UnitChecksTest, UnitIsDueWithinTheDeadline) {
 TEST_F(UnitChecksTest, MissingUnitIsExcusedOnlyIfItsSubstationWasUnreachable) {
   erase_records("actuators", {{"actuator", 4}});
   report_failure(4);
-  EXPECT_THAT(list_violated_rules(), ElementsAre("P2 unit deadline", "P5 generation total"));
+  EXPECT_THAT(list_violated_rules(), ElementsAre("P2 unit deadline", "P5 generation deficit"));
   change_records("paths", {{"substation", 5}}, {{"floor_us", nullptr}});
   EXPECT_THAT(list_violated_rules(), IsEmpty());
 }
@@ -108,7 +108,7 @@ TEST_F(UnitChecksTest, UnitThatStaysClosedIsExcusedOnlyIfItWasJammed) {
   change_unit(4, {{"operated", false}});
   report_failure(4);
   add_step(6000, "jam_breakers", {{"units", {4}}});
-  EXPECT_THAT(list_violated_rules(), ElementsAre("P5 generation total"));
+  EXPECT_THAT(list_violated_rules(), ElementsAre("P5 generation deficit"));
   records_["steps"].back()["time_us"] = 1'000'000;
   EXPECT_THAT(list_violated_rules(), IsEmpty());
   add_unit_trip(6000, 5, {{"cause", "makeup"}});
@@ -166,7 +166,9 @@ TEST_F(UnitChecksTest, TrippedGenerationIsWithinFivePercentOfTheEntry) {
        {std::pair{-5.49, true}, {-5.51, false}, {-4.51, true}, {-4.49, false}}) {
     change_unit(4, {{"step_mw", step_mw}});
     EXPECT_EQ(list_violated_rules(),
-              is_kept ? std::set<std::string>() : std::set<std::string>{"P5 generation total"});
+              is_kept ? std::set<std::string>()
+                      : std::set<std::string>{step_mw < -5 ? "P5 generation excess"
+                                                           : "P5 generation deficit"});
   }
 }
 
@@ -175,7 +177,7 @@ TEST_F(UnitChecksTest, OutputThatAGovernorHasAddedIsExcusedButAFurtherUnitIsNot)
   change_records("frequency", json::object(), {{"frequency_hz", 49.7}});
   EXPECT_THAT(list_violated_rules(), IsEmpty());
   add_unit_trip(6000, 5, {{"cause", "makeup"}});
-  EXPECT_THAT(list_violated_rules(), Contains("P5 generation total"));
+  EXPECT_THAT(list_violated_rules(), Contains("P5 generation excess"));
 }
 
 TEST_F(UnitChecksTest, LoadThatMakesUpForTheUnitsIsDueAndJudgedByItself) {
@@ -190,7 +192,7 @@ TEST_F(UnitChecksTest, LoadThatMakesUpForTheUnitsIsDueAndJudgedByItself) {
   change_unit(4, {{"step_mw", -35}});
   grid_.max_generation_trip_mw = 100;
   EXPECT_THAT(list_violated_rules(),
-              ElementsAre("P5 generation total", testing::StartsWith("P5 ")));
+              ElementsAre("P5 generation excess", testing::StartsWith("P5 ")));
 }
 
 TEST_F(UnitChecksTest, EpisodeStaysWithinTheGridsCap) {

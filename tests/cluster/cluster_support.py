@@ -34,7 +34,7 @@ TIME_DEPENDENT_RULES = {
     ),
     # A stalled plant opens its breakers late, so the loop measures the same deficit again.
     "P8 frequency loop bound",
-    *("P2 unit deadline", "P5 generation total"),
+    *("P2 unit deadline", "P5 generation deficit"),
 }
 
 SMALL_GRID = {"substations": 60, "zones": 6, "feeders": 300, "contingencies": 20}

@@ -33,11 +33,22 @@ def check_makeup(records):
 
 
 def check_unit_replacement(records):
-    table_trip = records.find_records("actuators")[0]
-    assert (table_trip["cause"], table_trip["operated"]) == ("table", False)
-    (replacement,) = records.find_records("actuators", cause="makeup", operated=True)
-    assert replacement["time_us"] - table_trip["time_us"] <= 3_000_000
-    assert records.find_records("episodes")[-1]["event_commanded_by"][-1] == table_trip["event_id"]
+    """Only a stall around the loss explains a replacement that is late, or not seen as one."""
+    loss_s = records.get_trip_steps()[0]["time_us"] / 1e6
+    assert not records.find_records("actuators", cause="table", operated=True)
+    replacements = records.find_records("actuators", cause="makeup", operated=True)
+    assert len(replacements) <= 1
+    if not (
+        records.find_records("actuators", cause="table")
+        and replacements
+        and replacements[0]["time_us"] / 1e6 <= loss_s + 3
+        and records.find_records("episodes")[-1]["event_commanded_by"][-1]
+        == replacements[0]["event_id"]
+    ):
+        raise DeadlineError(
+            "the jammed unit was not replaced within 3 s by a commanded loss",
+            interval=(loss_s - STALL_MARGIN_S, loss_s + 3 + STALL_MARGIN_S),
+        )
 
 
 def check_no_makeup(records):

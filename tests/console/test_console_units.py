@@ -13,20 +13,31 @@ def cluster(tmp_path):
         yield live_cluster
 
 
-def list_armed_names(cluster):
-    units = cluster.read_api("/units")["items"]
-    return [unit["name"] for unit in units if LINE in unit["contingencies"]]
+def wait_for_armed_name(cluster, excluded_name=None):
+    """Returns the name of the line's unit, once its entry has only one."""
+
+    def find_name():
+        units = cluster.read_api("/units")["items"]
+        names = [unit["name"] for unit in units if LINE in unit["contingencies"]]
+        return len(names) == 1 and names[0] != excluded_name and names[0]
+
+    return wait_until(find_name)
 
 
 def test_an_inhibited_unit_is_spared_and_the_tripped_one_leads_to_its_event(cluster, console):
-    (inhibited_name,) = wait_until(lambda: list_armed_names(cluster))
+    inhibited_name = wait_for_armed_name(cluster)
     console.open_page("units")
     console.click("Inhibit", f"//tr[td = '{inhibited_name}']")
     console.confirm_dialog("outage work")
     console.wait_for_text("Lift inhibit")
-    (name,) = wait_until(lambda: set(list_armed_names(cluster)) - {inhibited_name})
+    wait_for_armed_name(cluster, inhibited_name)
 
-    cluster.run_step("trip", f"contingencies=[{LINE}]")
+    def list_tripped_names():
+        units = cluster.read_api("/units")["items"]
+        return [unit["name"] for unit in units if unit["state"] == "tripped"]
+
+    cluster.trip_and_wait(LINE, list_tripped_names)
+    (name,) = list_tripped_names()
     console.retry_until(lambda: console.find_element("main a[href^='#/event/']").click() is None)
     console.wait_for_text("The record is committed")
     console.wait_for_text(name)

@@ -1,7 +1,6 @@
 """An engineer's and an operator's work with units, on a grid with one export plant."""
 
 import csv
-import json
 
 import pytest
 from cluster_support import wait_until
@@ -50,6 +49,7 @@ def test_a_cost_and_an_inhibit_choose_the_unit(cluster, tmp_path):
     cluster.check_rasctl("settings", "set", f"inhibited_units.{cheapest['unit']}=yes")
     second = wait_until_armed(cluster, 3)
     cluster.check_rasctl("settings", "rollback", 0)
+    cluster.wait_for_settings_in_table()
     assert cluster.read_rasctl("units")["items"][2]["state"] == "inhibited"
 
     preview = commit_costs(cluster, register, ["", "", "", "0,8"], "--preview")
@@ -70,16 +70,21 @@ def test_every_view_shows_the_replacement_of_a_jammed_unit(cluster, tmp_path):
     assert cluster.read_api("/matrix")["contingencies"][LINE]["units"]
 
     cluster.run_step("jam_breakers", f"units=[{jammed['unit']}]")
-    event_id = json.loads(cluster.run_step("trip", f"contingencies=[{LINE}]"))["event_ids"][0]
-    wait_until(
-        lambda: [unit["state"] for unit in list_units(cluster)[2:]] == ["breaker_failed", "tripped"]
+    states = ["breaker_failed", "tripped"]
+    event_id = cluster.trip_and_wait(
+        LINE, lambda: [unit["state"] for unit in list_units(cluster)[2:]] == states
     )
     unit = list_units(cluster)[3]
     wait_until(lambda: cluster.read_api(f"/unit-trips?unit={unit['unit']}")["items"])
-    assert cluster.read_api(f"/events/{event_id}")["tripped_unit_mw"] == output_mw
-    assert unit["name"] in cluster.check_rasctl("event", "show", event_id)
-    rows = csv.DictReader(cluster.check_rasctl("event", "sequence", event_id).splitlines())
-    (row,) = (row for row in rows if row["unit"] == str(unit["unit"]))
+    wait_until(lambda: cluster.read_api(f"/events/{event_id}")["tripped_unit_mw"] == output_mw)
+    wait_until(lambda: unit["name"] in cluster.check_rasctl("event", "show", event_id))
+
+    def list_tripped_rows():
+        rows = csv.DictReader(cluster.check_rasctl("event", "sequence", event_id).splitlines())
+        own_rows = [row for row in rows if row["unit"] == str(unit["unit"])]
+        return any(row["status"] == "tripped" for row in own_rows) and own_rows
+
+    (row,) = wait_until(list_tripped_rows)
     assert (row["status"], row["feeder"], row["load_mw"]) == ("tripped", "", "")
     assert float(row["output_mw"]) == output_mw
     assert cluster.read_api("/trips")["items"] == []

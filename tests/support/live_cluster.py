@@ -3,10 +3,20 @@
 import json
 import ssl
 import subprocess
+import time
 import urllib.request
 
-from cluster_support import BIN_DIRECTORY, RAS_SIM, RUN_TIMEOUT_S, run_ras_sim, wait_until
+from cluster_support import (
+    BIN_DIRECTORY,
+    RAS_SIM,
+    RUN_TIMEOUT_S,
+    STALL_MARGIN_S,
+    run_ras_sim,
+    wait_until,
+)
+from host_starvation import DeadlineError
 
+REPLACEMENT_TIME_S = 3
 EXPORT_PLANT_SCENARIO = """
 duration_s = 1
 system = {controllers = 3, telemetry_per_s = 400}
@@ -58,6 +68,24 @@ class LiveCluster:
         result = run_ras_sim("step", "-o", self.output_directory, action, *assignments)
         assert result.returncode == 0, result.stderr
         return result.stdout
+
+    def trip_and_wait(self, contingency, condition):
+        """Trips the element once the active table has been replaced twice, and returns the event's
+        ID. A stall around the loss can cost its trips, and then explains a false condition."""
+
+        def get_version():
+            return self.read_api("/status")["active_table"]["version"]
+
+        first_version = get_version()
+        wait_until(lambda: get_version() >= first_version + 2)
+        start_s = time.time() - STALL_MARGIN_S
+        step = json.loads(self.run_step("trip", f"contingencies=[{contingency}]"))
+        interval = (start_s, time.time() + REPLACEMENT_TIME_S + STALL_MARGIN_S)
+        try:
+            wait_until(condition, timeout_s=30)
+        except DeadlineError as error:
+            raise DeadlineError(str(error), interval=interval) from error
+        return step["event_ids"][0]
 
     def run_rasctl(self, *arguments, **options):
         command = [BIN_DIRECTORY / "rasctl", "--profile", self.description["profile_file"]]

@@ -20,6 +20,8 @@ constexpr double max_entry_multiple = 1.048;
 constexpr Duration allowance_life = 90s;
 /// A filtered meter can show power for this long after an opening.
 constexpr Duration max_meter_decay = 4s;
+/// Of its power before a partial loss: a supply that delivers this has recovered.
+constexpr double min_recovered_share = 0.95;
 
 struct RecentLoss {
   ContingencyId contingency = 0;
@@ -183,15 +185,18 @@ void mark_measured_returns(const History& history, DetailsCache& details_cache,
   const TablePointer table = losses.empty() ? nullptr : find_bounding_table(history, losses.back());
   for (RecentLoss& loss : losses) {
     if (!table || loss.has_returned || !loss.event ||
-        get_step_kind(loss.event->record) != StepKind::opening ||
         table->image.id.snapshot_time <= loss.time + max_meter_decay) {
       continue;
     }
     const auto details = details_cache.get_details(*table);
     const double lost_mw = std::abs(loss.event->record.power_kw.value_or(0) / 1000.0);
-    loss.has_returned = lost_mw > 0 && loss.contingency < details->contingencies.size() &&
-                        std::abs(details->contingencies[loss.contingency].flow_mw) >
-                            EstimatorParameters::max_idle_share * lost_mw;
+    // A detector reports no recovery from a brief partial loss.
+    const double min_share = get_step_kind(loss.event->record) == StepKind::opening
+                                 ? EstimatorParameters::max_idle_share
+                                 : min_recovered_share;
+    loss.has_returned =
+        lost_mw > 0 && loss.contingency < details->contingencies.size() &&
+        std::abs(details->contingencies[loss.contingency].flow_mw) > min_share * lost_mw;
   }
 }
 

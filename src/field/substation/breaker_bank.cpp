@@ -365,7 +365,10 @@ void BreakerBank::shift_pending_trips(Duration step) {
     breaker.measured_closed_at += step;
     breaker.opening.shift_times(step);
     for (PendingTrip& pending : breaker.pending_trips) {
-      shift_trip_times(pending.trip.record, pending.trip.event, step);
+      // The previous process has dated a restored trip, on its own time.
+      if (!pending.is_restored) {
+        shift_trip_times(pending.trip.record, pending.trip.event, step);
+      }
       pending.expires_at += step;
       pending.closes_by += pending.closes_by == TimePoint{} ? 0us : step;
       pending.provisional_until += pending.provisional_until == TimePoint{} ? 0us : step;

@@ -44,6 +44,41 @@ system = {{controllers = 3, telemetry_per_s = 1000}}
                                                     text));
 }
 
+TEST(KnownSeed, ReturnThatNoNodeReportsDoesNotRaiseTheBoundOfRelief) {
+  EXPECT_KNOWN_BUG(is_rule_kept("P5 relief bound", R"(
+grid = {substations = 20, zones = 2, feeders = 100, contingencies = 10}
+system = {controllers = 3, telemetry_per_s = 1000}
+duration_s = 14
+seed = 11
+step = [
+  {at_s = 3, action = "trip", contingencies = [1]},
+  {at_s = 6, action = "close_by_hand"},
+  {at_s = 6, action = "kill", nodes = "substations:50%"},
+  {at_s = 9, action = "step_load", percent = 15},
+  {at_s = 9, action = "trip", contingencies = [7]},
+])"));
+}
+
+TEST(KnownSeed, SupplyThatTripsAgainJustAfterItsReturnNeedsNoReclose) {
+  double max_frequency_hz = 0;
+  for (const double trip_s : {10.7, 11.2, 11.7}) {
+    const SimulatedRun run = simulate_scenario(parse_scenario(fmt::format(R"(
+grid = {{substations = 20, zones = 2, feeders = 100, contingencies = 10}}
+system = {{controllers = 3, telemetry_per_s = 1000}}
+duration_s = 18
+seed = 41067
+step = [
+  {{at_s = 0, action = "set_meters", frequency_filter_ms = 200, power_noise_percent = 0.2}},
+  {{at_s = 4.137, action = "trip", contingencies = [1], mode = "blocked"}},
+  {{at_s = 8.705, action = "return_supply", contingencies = [1]}},
+  {{at_s = {}, action = "trip", contingencies = [1], mode = "blocked"}},
+])",
+                                                                          trip_s)));
+    max_frequency_hz = std::max(max_frequency_hz, run.findings.physical_outcome.max_frequency_hz);
+  }
+  EXPECT_KNOWN_BUG(max_frequency_hz < 51);
+}
+
 TEST(KnownSeed, MakeupForTwoLateReportsUsesTheStoredVersion) {
   EXPECT_TRUE(is_shed_bounded(R"(
 duration_s = 24

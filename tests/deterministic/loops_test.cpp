@@ -228,6 +228,19 @@ step = [
             1.05 * run.records["episodes"].at(0).at("entry_mw").get<double>());
 }
 
+TEST(Relief, BriefPartialLossDoesNotRaiseALaterBound) {
+  SimulatedRun run = simulate_small_scenario(R"(
+duration_s = 16
+step = [
+  {at_s = 3, action = "run_down", contingencies = [1], duration_s = 0.6},
+  {at_s = 3.45, action = "return_supply", contingencies = [1]},
+  {at_s = 12, action = "step_load", percent = 15},
+  {at_s = 12, action = "trip", contingencies = [7]},
+])");
+  EXPECT_TRUE(has_raised_alarm(run, "overload_unrelieved"));
+  EXPECT_THAT(run.findings.violations, testing::IsEmpty());
+}
+
 TEST(Relief, StaysWithinTheEntryInARandomScenario) {
   SimulatedRun run = simulate_scenario(parse_scenario(generate_scenario(31013, FaultMix::broad)));
   for (const auto* const rule : {"P5 upper bound", "P5 relief bound", "P5 make-up bound"}) {

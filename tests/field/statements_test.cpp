@@ -117,6 +117,18 @@ TEST_F(SubstationStatements, TripFromAJournalledPickupHasTheEndOfTheDelayAsItsTi
                                        Field(&TripRecord::commanded_at, picked_up_at + 100ms)))));
 }
 
+TEST_F(SubstationStatements, JournalledPickupKeepsItsTimeAfterAStartOnAWrongClock) {
+  const TimePoint picked_up_at(now);
+  report_feeder(9, true);
+  report_frequency(48.9F);
+  advance_to(now + 200ms);
+  restart(disk, -4s);
+  report_feeder(9, false);
+  advance_to(now + 100ms);
+  EXPECT_THAT(take_confirmed_trips(),
+              AllOf(Not(IsEmpty()), Each(Field(&TripRecord::commanded_at, picked_up_at + 100ms))));
+}
+
 TEST_F(SubstationStatements, PickupThatHasDroppedOutIsNoTrip) {
   report_feeder(9, true);
   report_frequency(48.9F);

@@ -318,10 +318,15 @@ bool is_repeated_shed(const RunRecords& run, const Table& table, const Command& 
   const Command* const close = run.find_last_operation(trip.feeder, trip.time - 1us);
   const Command* const earlier =
       close == nullptr ? nullptr : run.find_last_operation(trip.feeder, close->time - 1us);
+  // The earlier loss's command can have found the breaker opening for another cause.
+  const auto is_for_same_element = [&](const Command& command) {
+    return Interval{earlier->time, close->time}.contains(command.time) && command.loss != nullptr &&
+           command.loss->contingency == trip.loss->contingency;
+  };
   return earlier != nullptr && !close->is_trip &&
          (close->time >= table.snapshot.from ||
           !run.faults.is_connected(run.get_substation(trip.feeder), table.snapshot)) &&
-         ((earlier->loss != nullptr && earlier->loss->contingency == trip.loss->contingency) ||
+         (std::ranges::any_of(run.commands[trip.feeder], is_for_same_element) ||
           compute_entry(table, std::array{trip.loss}).contains(trip.feeder));
 }
 

@@ -26,7 +26,10 @@ bool is_rule_kept(std::string_view rule_name, std::string_view text) {
   for (int attempt = 0; attempt < attempt_count; ++attempt) {
     SimulatedRun run = simulate_scenario(scenario);
     EXPECT_GT(run.findings.rules[rule_name].checked, 0);
-    if (run.findings.rules[rule_name].violated > 0) {
+    // Load that a crew has closed again was interrupted all the same.
+    if (const auto& rule = run.findings.rules[rule_name];
+        rule.violated > 0 ||
+        rule.excused.contains("an earlier version's shed had been closed by hand")) {
       return false;
     }
     for (Step& step : scenario.steps) {
@@ -74,7 +77,8 @@ step = [
   {{at_s = {}, action = "trip", contingencies = [1], mode = "blocked"}},
 ])",
                                                                           trip_s)));
-    max_frequency_hz = std::max(max_frequency_hz, run.findings.physical_outcome.max_frequency_hz);
+    max_frequency_hz =
+        std::max(max_frequency_hz, run.findings.physical_outcome.max_frequency_hz.value());
   }
   EXPECT_KNOWN_BUG(max_frequency_hz < 51);
 }

@@ -8,7 +8,8 @@ Pairs and triples took over 90% of it. Most single entries also changed in every
 The goals, against release 0.2: a tenth of the CPU time on the critical path, half of it in all, and half the wall time for a cold table. That was to cost at most 3% more MW on generated grids
 and 8% on public ones. [Figures](../docs/figures.md#table-time) has the result. The tenth is about reached on the three heaviest grids with 600 contingencies.
 **It is missed on the lighter ones,** which take a sixth to a ninth, or all of the old time where each table still proves its triples. Their cold tables are not halved either, because they try that proof.
-**No table of a large grid verifies its triples.**
+**No table of a large grid verifies its triples.** On real processes that share one host, tables at the target size are [still 2.2 to 3.1 s apart](time-breakdown.md), and not 2.
+The controllers' total CPU time was not measured against release 0.2; the AC check, at about 9 s of CPU for each round, is now most of it.
 
 ## Method
 

@@ -215,7 +215,7 @@ TEST_F(Tables, LeaderWithABacklogOfTelemetryYields) {
   }
 }
 
-// At rated size the proof takes over 1 s in a storm. Events are then held until the table settles.
+// At rated size the proof of the triples can take over 1 s in a storm.
 TEST_F(Tables, ComputationInAStormEndsInTimeForItsPush) {
   run_until_armed();
   auto& leader = nodes[get_leader()];

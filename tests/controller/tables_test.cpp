@@ -145,6 +145,7 @@ TEST_F(Tables, NewLeaderTakesASlotThatIsAboutToActivate) {
   const TablePointer table = get_history().find_newest_table();
   EXPECT_EQ(table->image.header.activation_time,
             table->image.id.snapshot_time + timing::trip_deadline + get_activation_lead());
+  EXPECT_LT(table->image.header.activation_time, activation_time + get_activation_lead());
   EXPECT_GT(table->image.id.snapshot_time, activation_time - 600ms);
 }
 

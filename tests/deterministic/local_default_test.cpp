@@ -181,6 +181,24 @@ step = [
   EXPECT_THAT(result.findings.violations, testing::IsEmpty());
 }
 
+TEST(KnownBug, DefaultStaysAboveTheStagesWithNearlyAllOfItsTargetsJammed) {
+  auto result = simulate_scenario(parse_scenario(R"(
+duration_s = 20
+seed = 10
+grid = {substations = 20, zones = 2, feeders = 100, contingencies = 10}
+system = {controllers = 3, telemetry_per_s = 1000}
+step = [
+  {at_s = 1, action = "kill", nodes = "controllers"},
+  {at_s = 1, action = "jam_breakers", feeders = [
+    0, 1, 2, 4, 5, 6, 7, 8, 9, 10, 12, 13, 14, 16, 19, 23, 24, 25, 26, 27, 28, 29, 30, 32, 33, 35,
+    36, 39, 40, 41, 43, 44, 45, 46, 47, 48, 51, 52, 54, 56, 62, 63, 64, 70, 73, 74, 75, 81, 82,
+    83, 85, 87, 88, 90, 91, 92, 94, 95, 96, 99]},
+  {at_s = 14, action = "trip", contingencies = [0]},
+])"));
+  EXPECT_KNOWN_BUG(result.records["physics"].at(0).at("min_frequency_hz") > 48.8);
+  EXPECT_THAT(result.findings.violations, testing::IsEmpty());
+}
+
 TEST(LocalDefault, ReplacesSubstationsThatDiedAfterTheLastTable) {
   expect_frequency_within(48.8, 50.5, 30, R"(
   {at_s = 1, action = "kill", nodes = "controllers"},

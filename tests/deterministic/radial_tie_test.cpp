@@ -72,6 +72,14 @@ TEST(RadialTie, SecondTieIsShedForWhileTheFrequencyStillFalls) {
   }
 }
 
+TEST(RadialTie, MakeupOrTheFrequencyLoopReplacesManyDeadTargets) {
+  Outcome outcome = simulate_ties(12, R"(
+{at_s = 6.9, action = "kill", nodes = "substations:30%"},
+{at_s = 7, action = "trip", contingencies = [10]})");
+  EXPECT_GT(outcome.cause_mw["makeup"] + outcome.cause_mw["frequency_loop"], 0);
+  EXPECT_GT(outcome.min_frequency_hz, 48.8);
+}
+
 TEST(RadialTie, MakeupReplacesDeadTargets) {
   Outcome outcome = simulate_ties(12, R"(
 {at_s = 6.9, action = "kill", nodes = "substation:3"},

@@ -48,6 +48,8 @@ On 300 seeds of each mix, 7 broad and 9 focused ones failed before, and 1 and 8 
 - **An urgent table takes 0.94 s at the median, and over 1 s in 28% of cases.** The activation lead is 500 ms of that. The monitor's two comparisons, the wait for events in flight and the computation make the rest. Those changes came 1 to 2 s after
   events, when the scheduler can also wait for the frequency. A lead from measured delays would save about 200 ms on this network.
 - From the fourth event of a burst on, a line's relief still waits for the storm budget: 9 of 102 events in bursts of six.
+- **Five events within 26 ms of a change of table opened 21 MW of relief that the final entry withholds** (focused seed 330077). An event with no hold has the same limit, but the hold used to hide it
+  there, and one command kept the losing version. Holding every line's relief would end it, and the gain too.
 - With a silent site, the last target of 40% of the events still waits.
 
 ## Wrong guesses

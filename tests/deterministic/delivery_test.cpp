@@ -8,8 +8,6 @@
 namespace ras::sim::deterministic {
 namespace {
 
-using testing::SizeIs;
-
 struct TableTrips {
   std::set<Version> versions;
   /// From the detection to the command.

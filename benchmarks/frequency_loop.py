@@ -6,13 +6,15 @@
 
 import argparse
 import json
+import os
 import random
 import subprocess
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-SIMULATOR = Path(__file__).resolve().parents[1] / "build/bin/ras-simulate"
+SIMULATOR = Path(os.environ.get("RAS_BIN_DIRECTORY", "build/bin")) / "ras-simulate"
+FIRST_STAGE_HZ = 48.8
 SMALL_GRIDS = [
     "grid = {substations = 20, zones = 2, feeders = 100, contingencies = 10}",
     "grid = {substations = 60, zones = 6, feeders = 300, contingencies = 24}",
@@ -94,7 +96,10 @@ def main() -> None:
         if shed_mw.get("frequency_loop") or shed_mw.get("underfrequency"):
             print(f"seed {seed}: {min_hz:.2f} to {max_hz:.2f} Hz, {shed_mw}")
     shed_count = sum(bool(shed_mw.get("frequency_loop")) for _, _, shed_mw in runs)
-    print(f"The loop shed in {shed_count} of {len(runs)} runs.")
+    low_count = sum(min_hz <= FIRST_STAGE_HZ for min_hz, _, _ in runs)
+    print(
+        f"Of {len(runs)} runs, the loop shed in {shed_count}; {low_count} reached the first stage."
+    )
 
 
 if __name__ == "__main__":

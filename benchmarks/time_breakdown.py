@@ -20,7 +20,6 @@ from typing import Any
 
 from benchmarks.process_usage import (
     read_parent_id,
-    read_resident_kib,
     read_role,
     read_stolen_time_s,
 )
@@ -49,6 +48,12 @@ def read_threads(process: Path) -> dict[str, dict[str, float]]:
     return threads
 
 
+def read_size_kib(path: Path, name: str) -> int:
+    """Read a line such as "RssAnon: 120 kB". Raises ValueError if there is none."""
+    words = path.read_text().split()
+    return int(words[words.index(f"{name}:") + 1])
+
+
 def read_child_usage(parent_id: int) -> dict[Path, Record]:
     children: dict[Path, Record] = {}
     for process in Path("/proc").glob("[0-9]*"):
@@ -58,11 +63,16 @@ def read_child_usage(parent_id: int) -> dict[Path, Record]:
                 children[process] = {
                     "role": read_role(process),
                     "time_s": time.monotonic(),
-                    "resident_kib": read_resident_kib(process),
+                    "private_kib": read_size_kib(process / "status", "RssAnon"),
                     "totals": read_thread_usage(process),
                     "threads": read_threads(process),
                 }
     return children
+
+
+def read_used_memory_gb() -> float:
+    path = Path("/proc/meminfo")
+    return (read_size_kib(path, "MemTotal") - read_size_kib(path, "MemAvailable")) * 1024 / 1e9
 
 
 def print_usage(parent_id: int) -> None:
@@ -72,12 +82,12 @@ def print_usage(parent_id: int) -> None:
     last = read_child_usage(parent_id)
     stolen_cores = (read_stolen_time_s() - stolen_s) / (time.monotonic() - start_s)
     rates: dict[str, dict[str, float]] = defaultdict(lambda: defaultdict(float))
-    resident_kib: Counter[str] = Counter()
+    private_kib: Counter[str] = Counter()
     for process in first.keys() & last.keys():
         before, after = first[process], last[process]
         role = after["role"]
         rates[role]["processes"] += 1
-        resident_kib[role] = max(resident_kib[role], after["resident_kib"])
+        private_kib[role] += after["private_kib"]
         # The kernel's count of disk waits is wrong for some threads, so their states are sampled.
         for sample in (before, after):
             rates[role]["disk"] += sum(t["is_on_disk"] for t in sample["threads"].values()) / 2
@@ -92,16 +102,17 @@ def print_usage(parent_id: int) -> None:
     print(
         "\n| role | processes | cores | in the kernel | waiting for a core | for the disk ", end=""
     )
-    print("| wake-ups a second | largest MB |\n" + "| --- " * 8 + "|")
+    print("| wake-ups a second | private MB, mean |\n" + "| --- " * 8 + "|")
     for role, rate in sorted(rates.items()):
         core_count = rate["total_user"] + rate["total_kernel"]
         kernel_share = rate["total_kernel"] / max(core_count, TICK_S)
         print(
             f"| {role} | {rate['processes']:.0f} | {core_count:.2f} | {kernel_share:.0%} "
             f"| {rate['queued']:.2f} | {rate['disk']:.2f} | {rate['slices']:,.0f} "
-            f"| {resident_kib[role] / 1024:.0f} |"
+            f"| {private_kib[role] / 1024 / rate['processes']:.1f} |"
         )
     print(f"\nThe hypervisor withheld {stolen_cores:.2f} cores.")
+    print(f"The host uses {read_used_memory_gb():.1f} GB.")
 
 
 def read_records(directory: Path, name: str) -> list[Record]:
@@ -176,6 +187,15 @@ def print_link_use(directory: Path) -> None:
         print(f"| {role} | {use['sent_kbit_s']:,.0f} | {use['received_kbit_s']:,.0f} |")
 
 
+def print_emulator_lateness(directory: Path) -> None:
+    print("\n| class | received | delivered | late, ms: half | 99% |\n" + "| --- " * 5 + "|")
+    for name, counts in json.loads((directory / "run.json").read_text())["emulator"].items():
+        print(
+            f"| {name} | {counts['received']:,} | {counts['delivered']:,} "
+            f"| {counts['lateness_p50_us'] / 1000:.1f} | {counts['lateness_p99_us'] / 1000:.1f} |"
+        )
+
+
 def main(directory: Path, command: list[str]) -> int:
     status = 0
     if command:
@@ -192,6 +212,7 @@ def main(directory: Path, command: list[str]) -> int:
         print_event_phases(directory)
     if (directory / "run.json").exists():
         print_link_use(directory)
+        print_emulator_lateness(directory)
     return status
 
 

@@ -9,6 +9,7 @@ endfunction()
 
 embed_file(/api/v1/openapi.yaml ${SOURCE_DIRECTORY}/docs/openapi.yaml)
 embed_file(/alarms.md ${SOURCE_DIRECTORY}/docs/alarms.md)
+embed_file(/chart.js ${CHART_FILE})
 file(GLOB_RECURSE names RELATIVE ${SOURCE_DIRECTORY}/console ${SOURCE_DIRECTORY}/console/*)
 list(FILTER names INCLUDE REGEX "\\.(html|css|js|svg|png)$")
 foreach(name ${names})

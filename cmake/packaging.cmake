@@ -36,10 +36,14 @@ ras_package_daemon(ras-detector "Detects the loss of a monitored element" "${fie
 ras_package_daemon(ras-substation "Opens a substation's feeders on an event" "${field_capabilities}")
 
 ras_describe_package(rasctl "The operator's command line, provisioning and the documentation")
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/rasctl COMPONENT rasctl)
+# In the repository's layout, so that the manual's relative links work.
+install(DIRECTORY docs journal DESTINATION share/doc/rasctl COMPONENT rasctl)
+install(FILES README.md CHANGELOG.md DESTINATION share/doc/rasctl COMPONENT rasctl)
+install(FILES ${package_source}/prometheus_rules.yaml DESTINATION share/doc/rasctl/packaging
+        COMPONENT rasctl)
 install(FILES ${package_source}/prometheus_rules.yaml DESTINATION share/ras COMPONENT rasctl)
 
-ras_describe_package(ras-study "Offline studies: imports a grid, and computes and checks its table")
+ras_describe_package(ras-study "Offline studies: imports a grid, and computes its table and its safe import")
 install(TARGETS ras-grid ras-arm triple-check COMPONENT ras-study)
 
 ras_describe_package(ras-sim "The test bed: a simulated grid, network and cluster on one host")

@@ -23,6 +23,18 @@ else()
   set(RAS_WERROR -Werror)
 endif()
 
+# Every library waits for this check, so an include that breaks src/layers.txt fails any build.
+file(GLOB_RECURSE layered_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/*.[ch]pp)
+add_custom_command(
+  OUTPUT layers_checked
+  COMMAND ${CMAKE_COMMAND} -DSOURCE_DIRECTORY=${PROJECT_SOURCE_DIR}/src
+          -P ${CMAKE_CURRENT_LIST_DIR}/check_layers.cmake
+  COMMAND ${CMAKE_COMMAND} -E touch layers_checked
+  DEPENDS ${CMAKE_CURRENT_LIST_DIR}/check_layers.cmake ${PROJECT_SOURCE_DIR}/src/layers.txt
+          ${layered_files}
+  COMMENT "Checking the includes against src/layers.txt")
+add_custom_target(check_layers DEPENDS layers_checked)
+
 function(ras_add_subdirectories parent)
   file(GLOB list_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/${parent}/*/CMakeLists.txt)
   foreach(list_file ${list_files})
@@ -37,6 +49,7 @@ function(ras_add_library name)
   add_library(${name} STATIC ${sources})
   target_compile_options(${name} PRIVATE ${RAS_WERROR})
   target_link_libraries(${name} PUBLIC ${ARGN})
+  add_dependencies(${name} check_layers)
 endfunction()
 
 # ras_add_sources(NAME SUBDIRECTORY...): adds the files of these subdirectories to the library.

@@ -26,13 +26,17 @@ type Status = {
   unacknowledged_alarm_count: number;
   shed_feeder_count: number;
   tripped_unit_count: number;
+  is_monitor_only: boolean | null;
+  monitor_only_unconfirmed_count: number | null;
+  frequency_hz: number | null;
+  nominal_hz: number;
   telemetry_received_per_s: number;
   table_computation_ms: number;
 };
 
 type Grid = {
   zones: { name: string }[];
-  substations: { name: string; zone: number }[];
+  substations: { name: string; zone: number; is_retired: boolean }[];
   feeders: {
     name: string;
     asset_key: string;
@@ -43,6 +47,22 @@ type Grid = {
   contingencies: { name: string; kind: string; is_retired: boolean }[];
   generators: { name: string }[];
   detector_sites: number[];
+};
+
+type GridMap = {
+  substation_positions: number[][];
+  branch_substations: (number[] | null)[];
+  generator_substations: number[];
+  contingency_elements: number[];
+};
+type Measurements = {
+  nominal_hz: number;
+  first_stage_hz: number;
+  frequency_samples: number[][];
+  loaded_branches: { branch: number; name: string; flow_mw: number; loading_percent: number }[];
+  losses: { contingency: number; event_id: string; detected_at_us: number; lost_mw: number | null }[];
+  sheds: { substation: number; feeder_count: number; load_mw: number }[];
+  tripped_units: { unit: number; output_mw: number }[];
 };
 
 type NodeHealth = {
@@ -107,6 +127,16 @@ type Alarm = {
   acknowledgement: Attribution | null;
 };
 
+type Reserve = {
+  shed_revision: number;
+  shed_mw: number;
+  reserve_mw: number | null;
+  step_mw: number | null;
+};
+type ShedFeeders = Reserve & {
+  feeders: { feeder: number; load_mw: number; cause: string; opened_at_us: number; obstacle: string }[];
+};
+type RestorationPreview = Reserve & ShedPreview & { hold: string | null };
 type UnprovenOpening = { feeder: number; opening_id: number | null };
 type Zone = {
   zone: number;
@@ -145,7 +175,13 @@ type SingleEntry = {
 type AcResult = { verdict: string; loading_percent?: number; voltage_pu?: number };
 type Verification = { verified_by: "ac" | "dc" | "none"; ac: AcResult };
 type RowAmounts = Omit<SingleEntry, "state"> &
-  Verification & { flow_mw: number; zone_mw: number[]; advice: string };
+  Verification & {
+    flow_mw: number;
+    zone_mw: number[];
+    advice: string;
+    underfrequency_mw: number;
+    underfrequency_percent: number;
+  };
 type Protection = { protection: string; protection_reason: string };
 type MatrixRow = Protection &
   SingleEntry & RowAmounts & { contingency: number };
@@ -154,6 +190,7 @@ type Matrix = {
   table: Version;
   contingencies: MatrixRow[];
   groups: GroupRow[];
+  underfrequency_stages: { load_mw: number; reserved_mw: number }[];
   max_verified_size: number;
   verified_case_count: number;
   alarmed_case_count: number;
@@ -246,10 +283,18 @@ type EventTotals = {
   tripped_mw: number;
   added_entry_mw: number | null;
   tripped_unit_mw: number;
+  is_monitor_only: boolean;
+  blocked_mw: number;
+  blocked_unit_mw: number;
   commanded_by: string | null;
   target_count: number;
   status_counts: Record<string, number>;
   latency_ms: number | null;
+};
+type MonitorOnly = {
+  is_monitor_only: boolean;
+  changed_by: Attribution | null;
+  unconfirmed_substations: { substation: number; name: string; is_silent: boolean }[];
 };
 type UnderfrequencyShed = {
   cause: "underfrequency" | "frequency_loop";
@@ -311,3 +356,94 @@ type Context = {
 };
 /** refresh runs when the page opens, and then whenever the controller's state may have changed. */
 type Page = { content: Child[]; refresh?: () => Promise<void> };
+
+type OperationSums = {
+  feeder_count: number;
+  load_mw: number;
+  unit_count: number;
+  unit_mw: number;
+  energy_mwh: number;
+};
+type OperationGroup = OperationSums & { status: string; cause: string; zone_name?: string };
+type IncidentTotals = {
+  incident_id: string;
+  started_at_us: number;
+  is_recording: boolean;
+  lost_element_count: number;
+  first_lost_names: string[];
+  lost_supply_mw: number;
+  lost_flow_mw: number;
+  opened: OperationSums;
+  blocked: OperationSums;
+  blocked_by_frequency: OperationSums;
+  failure_count: number;
+  latency_ms: number | null;
+  restoration: {
+    feeder_counts: Record<"open" | "closed" | "closed_by_estimate" | "unknown", number>;
+    open_mw: number;
+    last_closed_at_us: number | null;
+    energy_not_supplied_mwh: number;
+    counted_until_us: number | null;
+  };
+};
+type BreakerOperation = {
+  kind: string;
+  id: number;
+  name: string;
+  substation_name: string;
+  zone_name: string;
+  status: string;
+  cause: string;
+  power_mw: number;
+  commanded_at_us: number | null;
+  command_delay_ms: number | null;
+  is_late: boolean;
+  opened_at_us: number | null;
+  opening_delay_ms: number | null;
+  outage: string | null;
+  closed_at_us: number | null;
+};
+type FrequencyExtremes = { min_hz: number; min_at_us: number; max_hz: number };
+type Incident = IncidentTotals & {
+  losses: {
+    event_id: string;
+    detected_at_us: number;
+    contingency: number;
+    contingency_name: string;
+    kind: string;
+    commanded_by: string | null;
+    is_disarmed: boolean;
+    power_mw: number | null;
+    remaining_mw: number | null;
+    table_power_mw: number | null;
+    added_entry_mw: number;
+    version: number;
+  }[];
+  predicted_version: number | null;
+  frequency: { nominal_hz: number; first_stage_hz: number } & Record<
+    "measured" | "predicted" | "unprotected",
+    FrequencyExtremes | null
+  >;
+  flows: ({ branch: number; name: string; rating_mw: number } & Record<
+    "measured_before_mw" | "measured_peak_mw" | "measured_mw" | "predicted_mw" | "unprotected_mw",
+    number | null
+  >)[];
+  causes: OperationGroup[];
+  zones: OperationGroup[];
+  substations: (OperationGroup & { substation: number })[];
+  times: Record<
+    "command" | "opening",
+    { count: number; min_ms: number; median_ms: number; max_ms: number } | null
+  >;
+  operations: BreakerOperation[];
+  commands: (Action & { feeder_count: number })[];
+  switchings: { kind: string; name: string; is_closed: boolean; time_us: number }[];
+  trace: {
+    is_measured: boolean;
+    started_at_us: number;
+    channels: { key: string; step_ms: number; values: (number | null)[] }[];
+  };
+};
+
+/** Chart.js, which index.html loads. */
+declare const Chart: any;

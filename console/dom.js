@@ -1,6 +1,6 @@
 // Element construction. Strings always become text nodes, so no name or comment is ever markup.
 
-const svgTags = new Set(["svg", "rect", "line", "path", "circle", "text"]);
+const svgTags = new Set(["svg", "rect", "line", "path", "circle", "text", "title"]);
 
 /**
  * An attribute that is false, null or undefined is omitted; one named on... is an event handler.

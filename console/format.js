@@ -10,6 +10,21 @@ export function formatMw(loadMw) {
   return `${Math.abs(loadMw) < 100 && loadMw !== 0 ? loadMw.toFixed(1) : formatInteger(loadMw)} MW`;
 }
 
+/** @param {number} count */
+export function formatFeederCount(count) {
+  return `${count} ${count === 1 ? "feeder" : "feeders"}`;
+}
+
+/** @param {number} energyMwh */
+export function formatMwh(energyMwh) {
+  return `${energyMwh < 100 ? energyMwh.toFixed(energyMwh < 1 ? 3 : 2) : formatInteger(energyMwh)} MWh`;
+}
+
+/** @param {number} frequencyHz */
+export function formatHz(frequencyHz) {
+  return `${frequencyHz.toFixed(3)} Hz`;
+}
+
 /** @param {number | null} durationMs */
 export function formatMs(durationMs) {
   return durationMs === null ? "none" : `${durationMs.toFixed(1)} ms`;

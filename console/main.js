@@ -9,11 +9,15 @@ import { createAlarmsPage } from "./pages/alarms.js";
 import { createEventPage } from "./pages/event.js";
 import { createEventsPage, createUnderfrequencyPage } from "./pages/events.js";
 import { createHealthPage } from "./pages/health.js";
+import { createIncidentPage } from "./pages/incident.js";
+import { createIncidentsPage } from "./pages/incidents.js";
+import { createLiveGridPage } from "./pages/live_grid.js";
 import { createMatrixPage } from "./pages/matrix.js";
 import { createOperationsPage } from "./pages/operations.js";
 import { createOverviewPage } from "./pages/overview.js";
 import { createLoopActionsPage } from "./pages/relief.js";
 import { createSettingsPage } from "./pages/settings.js";
+import { createShedFeedersPage } from "./pages/shed_feeders.js";
 import { createUnitsPage } from "./pages/units.js";
 import { createWhatIfPage } from "./pages/what_if.js";
 import { renderStatusBar } from "./status_bar.js";
@@ -22,17 +26,21 @@ import { confirmAction, createButton, createParagraph, hasPendingCommand } from 
 /** @type {{name: string, label?: string, create(context: Context, parameter: string): Page}[]} */
 const routes = [
   { name: "overview", label: "Overview", create: createOverviewPage },
+  { name: "grid", label: "Grid", create: createLiveGridPage },
   { name: "matrix", label: "Arming matrix", create: createMatrixPage },
   { name: "what-if", label: "What if", create: createWhatIfPage },
   { name: "units", label: "Units", create: createUnitsPage },
   { name: "health", label: "Health", create: createHealthPage },
   { name: "alarms", label: "Alarms", create: createAlarmsPage },
   { name: "events", label: "Events", create: createEventsPage },
+  { name: "incidents", label: "Incidents", create: createIncidentsPage },
   { name: "operations", label: "Operations", create: createOperationsPage },
   { name: "settings", label: "Settings", create: createSettingsPage },
   { name: "underfrequency", create: createUnderfrequencyPage },
   { name: "loop-actions", create: createLoopActionsPage },
+  { name: "shed-feeders", create: createShedFeedersPage },
   { name: "event", create: createEventPage },
+  { name: "incident", create: createIncidentPage },
 ];
 const roles = ["viewer", "operator", "engineer"];
 const minRefreshIntervalMs = 400;

@@ -1,8 +1,9 @@
 import { createElement } from "./dom.js";
-import { formatAbnormalCounts, formatTime } from "./format.js";
+import { formatAbnormalCounts, formatHz, formatTime } from "./format.js";
 
 /** Normally a table is at most 3.4 s old. */
 const lateTableAgeS = 5;
+const maxNormalDeviationHz = 0.2;
 
 /** @param {Status} status @param {ProtectionCounts | null} protection Null if it is unknown. */
 export function renderStatusBar(status, protection) {
@@ -14,11 +15,29 @@ export function renderStatusBar(status, protection) {
   const abnormalSubstations = formatAbnormalCounts(status.substations);
   const abnormalDetectors = formatAbnormalCounts(status.detectors);
   const unacknowledged = status.unacknowledged_alarm_count;
+  const frequencyHz = status.frequency_hz;
+  const deviationHz = (frequencyHz ?? status.nominal_hz) - status.nominal_hz;
+  const isAbnormal = Math.abs(deviationHz) > maxNormalDeviationHz;
   return [
+    !!status.is_monitor_only && createItem("health", "MONITOR-ONLY: outputs blocked", "warning"),
+    !!status.monitor_only_unconfirmed_count &&
+      createItem(
+        "health",
+        `${status.monitor_only_unconfirmed_count} substations may still ${status.is_monitor_only ? "trip" : "be blocked"}`,
+        "critical",
+      ),
+    !(status.is_monitor_only && status.is_armed) &&
+      createItem(
+        "matrix",
+        status.is_armed ? "Armed" : "NO CURRENT TABLE",
+        !status.is_armed && "critical",
+      ),
     createItem(
-      "matrix",
-      status.is_armed ? "Armed" : "NO CURRENT TABLE",
-      !status.is_armed && "critical",
+      "grid",
+      frequencyHz === null
+        ? "No frequency"
+        : formatHz(frequencyHz) + (isAbnormal ? (deviationHz < 0 ? ", low" : ", high") : ""),
+      (frequencyHz === null || isAbnormal) && "warning",
     ),
     !!protection?.unprotected &&
       createItem("matrix", `${protection.unprotected} unprotected`, "critical"),

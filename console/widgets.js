@@ -94,13 +94,20 @@ export function createSelect(name, options, selected = "") {
  * @param {string} title
  * @param {() => Promise<Child[]>} renderRegion
  * @param {Child[]} controls Shown above the region, and never redrawn.
- * @returns {Page}
+ * @param {number} minIntervalMs For a costly region: a refresh within this time does nothing.
+ * @returns {Page & {redraw(): Promise<void>}}
  */
-export function createLivePage(title, renderRegion, controls = []) {
+export function createLivePage(title, renderRegion, controls = [], minIntervalMs = 0) {
   const region = createElement("div");
+  let drawnAt = -Infinity;
+  async function redraw() {
+    updateChildren(region, await renderRegion());
+    drawnAt = performance.now();
+  }
   return {
     content: [createElement("h1", {}, title), ...controls, region],
-    refresh: async () => updateChildren(region, await renderRegion()),
+    refresh: async () => (performance.now() - drawnAt >= minIntervalMs ? redraw() : undefined),
+    redraw,
   };
 }
 

@@ -114,6 +114,56 @@ paths:
         "200": {description: OK, content: {application/json: {}}}
         default: *error
 
+  /grid/map:
+    get:
+      summary: A schematic layout of the grid, computed from its branches
+      x-role: viewer
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  substation_positions: {type: array, items: {type: array, items: {type: number}}, description: "x and y. A branch is about 1 long."}
+                  branch_substations: {type: array, items: {type: [array, "null"], items: {type: integer}}, description: "From and to; null for a retired branch."}
+                  generator_substations: {type: array, items: {type: integer}}
+                  contingency_elements: {type: array, items: {type: integer}, description: "A line's branch, or else the generator."}
+        default: *error
+
+  /measurements:
+    get:
+      summary: This controller's live frequency, and the present losses, high loadings and sheds
+      x-role: viewer
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  time_us: {type: integer}
+                  frequency_hz: {type: [number, "null"], description: Of the main island; null without a current measurement.}
+                  nominal_hz: {type: number}
+                  first_stage_hz: {type: number}
+                  frequency_samples: {type: array, items: {type: array, items: {type: number}}, description: "The last two minutes, each as milliseconds from time_us, and Hz."}
+                  load_mw: {type: [number, "null"]}
+                  import_mw: {type: [number, "null"]}
+                  loaded_branches:
+                    type: array
+                    maxItems: 200
+                    description: At 90% of their emergency rating or more, the highest first.
+                    items: {type: object, properties: {branch: {type: integer}, name: {type: string}, flow_mw: {type: number}, loading_percent: {type: number}}}
+                  losses:
+                    type: array
+                    description: The monitored elements that have not returned since their latest event.
+                    items: {type: object, properties: {contingency: {type: integer}, event_id: {type: string}, detected_at_us: {type: integer}, lost_mw: {type: [number, "null"]}}}
+                  sheds: {type: array, items: {type: object, properties: {substation: {type: integer}, feeder_count: {type: integer}, load_mw: {type: number}}}}
+                  tripped_units: {type: array, items: {type: object, properties: {unit: {type: integer}, output_mw: {type: number}}}}
+        default: *error
+
   /health:
     get:
       summary: Version rollout, and the state of each substation and detector
@@ -504,7 +554,7 @@ paths:
       description: >-
         Only the reply's feeders close, in steps, each at the activation of a table. A new event, under-frequency trip or manual shed ends the
         restoration. 409 within 1 to 3 s of an event, if an event or a shed has become known since the request, or if another restoration is
-        still to close all of its feeders. With `confirmed_openings` or `forced_feeders` it covers only those feeders, takes no `zone`, and
+        still to close all of its feeders. With `feeders`, `confirmed_openings` or `forced_feeders` it covers only those feeders, takes no `zone`, and
         is 409 unless each of them can be ordered.
       x-role: operator
       parameters: *write
@@ -516,6 +566,7 @@ paths:
               properties:
                 zone: *zone
                 expected_shed_revision: {type: integer, description: "`shed_revision` of `/zones`, as the operator saw it. The answer is 409 if it has changed."}
+                feeders: {<<: *ids, minItems: 1, description: "From `/restorations/preview` or `/shed-feeders`. It confirms and forces none of them."}
                 confirmed_openings:
                   type: array
                   minItems: 1
@@ -528,6 +579,66 @@ paths:
         "200":
           description: OK
           content: {application/json: {schema: {type: object, properties: {feeders: *ids, command: *command}}}}
+        default: *error
+
+  /restorations/preview:
+    post:
+      summary: The reserve, and the feeders that a restoration would close
+      description: >-
+        To restore by MW, send the reply's `feeders` and `shed_revision` to `/restorations`. It selects only feeders with no `obstacle`.
+        409 if one of `feeders` has an obstacle or is not shed, or if none fits in `load_mw`.
+      x-role: operator
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                load_mw: {type: number, exclusiveMinimum: 0, description: The most load to select.}
+                zone: *zone
+                feeders: {<<: *ids, minItems: 1, description: Instead of load_mw and zone.}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  <<: &reserve
+                    shed_revision: {type: integer}
+                    shed_mw: {type: number}
+                    reserve_mw: {type: [number, "null"], description: "What the governed units can still supply. Null until a snapshot follows the latest event and shed."}
+                    step_mw: {type: [number, "null"], description: The load that can close at once. More closes in steps.}
+                  feeders: *ids
+                  feeder_loads_mw: {type: array, items: {type: number}, description: Parallel to `feeders`.}
+                  load_mw: {type: number}
+                  hold: {type: [string, "null"], description: "The reserve or the branch for which the restoration would wait."}
+        default: *error
+
+  /shed-feeders:
+    get:
+      summary: The reserve, and the shed feeders in the order of their restoration
+      x-role: viewer
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  <<: *reserve
+                  feeders:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        feeder: {type: integer}
+                        load_mw: {type: number, description: Before its opening.}
+                        cause: {type: string}
+                        opened_at_us: {type: integer}
+                        obstacle: {enum: [none, inhibited, ordered, needs_confirmation, needs_force]}
         default: *error
 
   /cancellations:
@@ -648,6 +759,31 @@ paths:
           content: {application/json: {schema: {type: object, properties: {controller: {type: integer}}}}}
         default: *error
 
+  /monitor-only:
+    get:
+      summary: The switch that blocks every output, and the substations that have not confirmed it
+      x-role: viewer
+      responses: &monitor_only_responses
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/MonitorOnly"}}}
+        default: *error
+    put:
+      summary: Block or release every output
+      description: It answers at the commit. The substations confirm within a few seconds. Blocking cancels the manual sheds and restorations in progress.
+      x-role: engineer
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [is_monitor_only]
+              properties:
+                is_monitor_only: {type: boolean}
+                comment: *comment
+      responses: *monitor_only_responses
+
   /upgrade:
     get:
       summary: The format level, and what an upgrade of the software waits for
@@ -688,6 +824,54 @@ paths:
                 ignore_silent_nodes: {type: boolean, default: false, description: Otherwise a silent node causes a refusal.}
                 comment: *comment
       responses: *upgrade_responses
+
+  /incidents:
+    get:
+      summary: The incidents, each a run of episodes and trips with no gap of 30 s
+      x-role: viewer
+      parameters: *page
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/IncidentTotals"}}
+                  next_cursor: *cursor
+        default: *error
+
+  /incidents/{incident_id}:
+    get:
+      summary: The report of one incident, which depends only on the committed history
+      x-role: viewer
+      parameters:
+        - {name: operations, in: query, schema: {enum: [all]}, description: "Without it, `operations` has only the failures and the units."}
+        - &incident_id {name: incident_id, in: path, required: true, schema: {type: string}, example: 17-3, description: "The ID of any of its events, or any of its times in microseconds."}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Incident"}}}
+        default: *error
+
+  /incidents/{incident_id}/comtrade:
+    get:
+      summary: The incident's trace as the two files of an IEEE C37.111-1999 record; 404 if no trace is stored
+      x-role: viewer
+      parameters: [*incident_id]
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  file_stem: {type: string}
+                  cfg: {type: string}
+                  dat: {type: string}
+        default: *error
 
   /episodes:
     get:
@@ -818,7 +1002,7 @@ paths:
                         failed_units: {type: array, items: {type: integer}}
                         unit_targets:
                           type: array
-                          items: {type: object, properties: {unit: {type: integer}, unit_name: {type: string}, planned_mw: {type: number}, status: {enum: [tripped, breaker_failed, unconfirmed]}}}
+                          items: {type: object, properties: {unit: {type: integer}, unit_name: {type: string}, planned_mw: {type: number}, status: {enum: [tripped, breaker_failed, blocked, unconfirmed]}}}
                         overloads: &overloads
                           type: array
                           items: {type: object, properties: {branch: {type: integer}, name: {type: string}, loading_percent: {type: number}}}
@@ -826,7 +1010,7 @@ paths:
                         tripped_mw: {type: number}
                         targets:
                           type: array
-                          items: {type: object, properties: {feeder: {type: integer}, feeder_name: {type: string}, status: {enum: [tripped, breaker_failed, unconfirmed]}}}
+                          items: {type: object, properties: {feeder: {type: integer}, feeder_name: {type: string}, status: {enum: [tripped, breaker_failed, blocked, unconfirmed]}}}
                   next_cursor: *cursor
         default: *error
 
@@ -997,7 +1181,11 @@ components:
         alarm_count: {type: integer}
         critical_alarm_count: {type: integer}
         unacknowledged_alarm_count: {type: integer, description: Without the notices.}
+        frequency_hz: {type: [number, "null"], description: Of the main island; null without a current measurement.}
+        nominal_hz: {type: number}
         shed_feeder_count: {type: integer}
+        is_monitor_only: {type: [boolean, "null"], description: "See /monitor-only. Null until the controller has caught up."}
+        monitor_only_unconfirmed_count: {type: [integer, "null"], description: The substations that have not confirmed it.}
         tripped_unit_count: {type: integer, description: Tripped by the scheme and still open.}
         telemetry_received_per_s: {type: number}
         table_computation_ms: {type: number}
@@ -1112,6 +1300,24 @@ components:
         time_us: {type: integer}
         comment: {type: string}
 
+    MonitorOnly:
+      type: object
+      properties:
+        is_monitor_only: {type: boolean}
+        changed_at_us: {type: integer, description: 0 for the position of `rasctl init`.}
+        changed_by:
+          type: [object, "null"]
+          description: Null for a provisioned position.
+          properties: {user: {type: string}, time_us: {type: integer}, comment: {type: string}}
+        unconfirmed_substations:
+          type: array
+          items:
+            type: object
+            properties:
+              substation: {type: integer}
+              name: {type: string}
+              is_silent: {type: boolean}
+              is_monitor_only: {type: [boolean, "null"], description: As it last stated; null if it has not been heard.}
     Upgrade:
       type: object
       properties:
@@ -1250,6 +1456,8 @@ components:
               protection_reason: {type: string}
               flow_mw: {type: number}
               zone_mw: {type: array, items: {type: number}, description: By zone.}
+              underfrequency_mw: {type: number, description: The armed load that an under-frequency stage would otherwise shed.}
+              underfrequency_percent: {type: number, description: Of the load of all stages.}
         groups:
           type: array
           description: The named groups; empty on version 0.
@@ -1274,6 +1482,12 @@ components:
               units: *ids
               feeder_count: {type: integer}
               zone_mw: {type: array, items: {type: number}}
+              underfrequency_mw: {type: number}
+              underfrequency_percent: {type: number}
+        underfrequency_stages:
+          type: array
+          description: At the table's loads.
+          items: {type: object, properties: {frequency_hz: {type: number}, load_mw: {type: number}, reserved_mw: {type: number}}}
         max_verified_size: {type: integer, description: Every set of up to this many contingencies is secure or alarmed.}
         verified_case_count: {type: integer}
         alarmed_case_count: {type: integer, description: How many minimal sets the table lists as insecure.}
@@ -1340,6 +1554,7 @@ components:
         peak_load_percent: {type: number}
         min_relief_percent: {type: number}
         overfrequency_reclose_s: {type: number}
+        underfrequency_reserve_percent: {type: number}
         allows_relief_beyond_entry: {type: boolean}
         contingency_caps_mw: {type: array, items: {type: [number, "null"]}, description: By contingency; null for no cap.}
         zone_caps_mw: {type: array, items: {type: [number, "null"]}, description: By zone; null for no cap.}
@@ -1539,6 +1754,9 @@ components:
         added_entry_mw: {type: [number, "null"], description: What this event adds to the entry.}
         entry_unit_mw: {type: [number, "null"], description: "As entry_mw, for the output of units."}
         tripped_unit_mw: {type: number, description: "As tripped_mw, with the replacements."}
+        is_monitor_only: {type: boolean, description: The scheme was monitor-only at the detection.}
+        blocked_mw: {type: number, description: The load of the blocked targets.}
+        blocked_unit_mw: {type: number, description: The output of the blocked units.}
         target_count: {type: integer}
         status_counts: {type: object, additionalProperties: {type: integer}, description: By target status.}
         latency_ms: {type: [number, "null"], description: From detection to the last confirmed command of the entry.}
@@ -1579,7 +1797,7 @@ components:
             type: object
             properties:
               feeder: {type: integer}
-              status: &target_status {enum: [tripped, confirmed, unconfirmed, unreachable, breaker_failed], description: "A functional test has confirmed instead of tripped, and its trip is null."}
+              status: &target_status {enum: [tripped, confirmed, unconfirmed, unreachable, breaker_failed, blocked], description: "A blocked target would have opened, but its substation was monitor-only. A functional test has confirmed instead of tripped, and its trip is null."}
               feeder_name: *past_name
               substation_name: *past_name
               zone_name: *past_name
@@ -1601,6 +1819,154 @@ components:
               command_delay_ms: {type: [number, "null"]}
               report_delay_ms: {type: [number, "null"]}
               trip: {oneOf: [$ref: "#/components/schemas/UnitTrip", type: "null"]}
+
+    OperationSums:
+      type: object
+      properties: &operation_sums
+        feeder_count: {type: integer}
+        load_mw: {type: number, description: The feeders' load before their commands.}
+        unit_count: {type: integer}
+        unit_mw: {type: number}
+        energy_mwh: {type: number, description: Not supplied.}
+
+    IncidentTotals:
+      type: object
+      properties: &incident_totals
+        incident_id: {type: string, description: "Its first event's ID; with no event, started_at_us."}
+        started_at_us: {type: integer}
+        ended_at_us: {type: integer, description: "Of the last loss, or of the last trip that names no event."}
+        is_recording: {type: boolean, description: Its trace can still grow.}
+        lost_element_count: {type: integer}
+        first_lost_names: {type: array, maxItems: 3, items: {type: string}}
+        lost_supply_mw: {type: number, description: "Of generators and interconnectors, as the detectors measured it, without the units that the scheme tripped."}
+        lost_flow_mw: {type: number, description: The same for lines.}
+        opened: {$ref: "#/components/schemas/OperationSums"}
+        blocked: {$ref: "#/components/schemas/OperationSums", description: What the entries would have opened in monitor-only mode.}
+        blocked_by_frequency: {$ref: "#/components/schemas/OperationSums", description: "The further blocked trips of the stages and the frequency loop, on the frequency with nothing shed."}
+        failure_count: {type: integer, description: "The operations that are breaker_failed, unconfirmed or late."}
+        latency_ms: {type: [number, "null"], description: The longest time from a detection to a command of its entry.}
+        restoration:
+          type: object
+          properties:
+            feeder_counts: {type: object, additionalProperties: {type: integer}, description: By the operations' `outage`.}
+            open_mw: {type: number}
+            last_closed_at_us: &optional_time {type: [integer, "null"]}
+            energy_not_supplied_mwh: {type: number}
+            counted_until_us: {type: [integer, "null"], description: Null unless a feeder is still open.}
+
+    FrequencyExtremes:
+      type: [object, "null"]
+      properties:
+        min_hz: {type: number}
+        min_at_us: {type: integer}
+        max_hz: {type: number}
+
+    Incident:
+      type: object
+      properties:
+        <<: *incident_totals
+        losses:
+          type: array
+          items:
+            type: object
+            properties:
+              <<: *event_record
+              contingency_name: *past_name
+              contingency_kind: {enum: [line, interconnector, generator]}
+              episode_id: {type: string}
+              version: {type: integer}
+              is_disarmed: {type: boolean}
+              table_power_mw: {type: [number, "null"], description: The element's power in predicted_version.}
+              added_entry_mw: {type: number}
+        predicted_version: {type: [integer, "null"], description: "The table whose state the predictions start from; null if there are none."}
+        frequency:
+          type: object
+          properties:
+            nominal_hz: {type: number}
+            first_stage_hz: {type: number}
+            measured: &extremes {$ref: "#/components/schemas/FrequencyExtremes"}
+            predicted: *extremes
+            unprotected: *extremes
+        flows:
+          type: array
+          description: The most loaded of the branches whose flow changes. Flows are signed, and `unprotected` is the prediction with no shed.
+          items:
+            type: object
+            properties:
+              branch: {type: integer}
+              name: *past_name
+              rating_mw: {type: number}
+              measured_before_mw: &optional_number {type: [number, "null"]}
+              measured_peak_mw: *optional_number
+              measured_mw: {type: [number, "null"], description: 2 s and one telemetry period after the last loss.}
+              predicted_before_mw: *optional_number
+              predicted_mw: *optional_number
+              unprotected_mw: *optional_number
+        causes:
+          type: array
+          items:
+            type: object
+            properties: &operation_group
+              <<: *operation_sums
+              status: {enum: [opened, blocked]}
+              cause: &operation_cause {enum: [table, default, makeup, underfrequency, manual, frequency_loop, relief, cause_unknown]}
+        zones: {type: array, items: {type: object, properties: {<<: *operation_group, zone_name: *past_name}}}
+        substations: {type: array, items: {type: object, properties: {<<: *operation_group, substation: {type: integer}}}}
+        times:
+          type: object
+          description: From a detection to each command of its entry, and from each command to the measured opening.
+          properties:
+            command: &delays {type: [object, "null"], properties: {count: {type: integer}, min_ms: {type: number}, median_ms: {type: number}, max_ms: {type: number}}}
+            opening: *delays
+        operations:
+          type: array
+          description: One for each command or target, oldest first.
+          items:
+            type: object
+            properties:
+              kind: {enum: [feeder, unit]}
+              id: {type: integer}
+              name: *past_name
+              substation_name: *past_name
+              zone_name: *past_name
+              status: {enum: [opened, blocked, breaker_failed, unconfirmed, found_open]}
+              cause: *operation_cause
+              event_id: {type: [string, "null"]}
+              power_mw: {type: number}
+              commanded_at_us: *optional_time
+              command_delay_ms: {type: [number, "null"], description: From the detection.}
+              is_late: {type: boolean}
+              opened_at_us: *optional_time
+              opening_delay_ms: {type: [number, "null"], description: From the command to the measured opening.}
+              outage: {enum: [open, closed, closed_by_estimate, unknown, null]}
+              closed_at_us: *optional_time
+              energy_mwh: *optional_number
+        commands: {type: array, items: {$ref: "#/components/schemas/Action"}, description: Its manual sheds and restorations.}
+        switchings:
+          type: array
+          items:
+            type: object
+            properties:
+              kind: {enum: [branch, generator]}
+              id: {type: integer}
+              name: *past_name
+              is_closed: {type: boolean}
+              time_us: {type: integer}
+        trace:
+          type: object
+          properties:
+            is_measured: {type: boolean, description: False if it has only predictions and the shed load.}
+            started_at_us: {type: integer}
+            channels:
+              type: array
+              items:
+                type: object
+                properties:
+                  key: {type: string, example: "branch:17"}
+                  name: {type: string}
+                  unit: {enum: [Hz, MW]}
+                  step_ms: {type: number}
+                  values: {type: array, items: *optional_number}
 
     Episode:
       type: object
@@ -1632,6 +1998,11 @@ components:
         entry_unit_mw: {type: number}
         tripped_units: *ids
         tripped_unit_mw: {type: number}
+        is_monitor_only: {type: boolean, description: The scheme was monitor-only at every detection.}
+        blocked_feeders: {type: array, items: {type: integer}, description: Those that monitor-only substations would have opened.}
+        blocked_mw: {type: number}
+        blocked_units: {type: array, items: {type: integer}}
+        blocked_unit_mw: {type: number}
         excluded_units: *ids
         makeup_units: *ids
 
@@ -1642,7 +2013,7 @@ components:
         event_id: {type: [string, "null"]}
         version: {type: integer}
         cause: {enum: [table, default, makeup, underfrequency, manual, frequency_loop, relief]}
-        outcome: {enum: [tripped, breaker_failed]}
+        outcome: {enum: [tripped, breaker_failed, blocked]}
         commanded_at_us: {type: integer}
         load_mw: {type: number}
         earlier_position: {<<: *position, description: "Just before the command. If it is unknown, the breaker may have been open already."}
@@ -1675,7 +2046,7 @@ components:
         event_id: {type: string, description: A replacement names the event whose unit it replaces.}
         version: {type: integer}
         cause: {enum: [table, makeup]}
-        outcome: {enum: [tripped, breaker_failed]}
+        outcome: {enum: [tripped, breaker_failed, blocked]}
         commanded_at_us: {type: integer}
         output_mw: {type: number}
         earlier_position: *position

@@ -27,7 +27,7 @@ for 85 ms while the five controllers take the cores. In the last three runs of t
 `ras-simulate` ran seeds 20,000,000 to 20,030,719 of each mix, none of which had been run before. These runs were not diagnosed, and
 precede later fixes to the scheme and the audit. The README's known issues list the diagnosed causes that remain. With the
 stricter audit, 9 of 600 new runs failed (300 of each mix, from seed 73,000,000). From seed 91,000,000, two later builds failed 3 and 5 of 600.
-Of those, `focused` 91,000,104 and 91,000,298 were [diagnosed later](bug-audit-rejects-needed-makeups.md).
+Of those, `focused` 91,000,104 and 91,000,298 were [diagnosed later](bugs/testing/audit-rejects-needed-makeups.md).
 
 | | `broad` | `focused` |
 | --- | --- | --- |

@@ -58,4 +58,4 @@ The price is a decoding on the trip path, of about 1 ms on a substation and 4 to
 lists it as a candidate, as when a site has been silent for several seconds. The tables of logged events stay decoded, so a storm does not pay it. An early trip looks at the named table first, and so decodes the
 others only at a substation that has something to trip.
 
-The number of terms is the [larger problem](unicast-tables.md#what-still-grows).
+[Reading the terms in place](large-tables.md) has since replaced that rule, and the polling.

@@ -87,6 +87,8 @@ and an unreported second loss went under the first stage in 24% of runs, against
 
 A swing that really takes the local frequency to the first stage cannot be told from a deficit there. With a filter of 500 ms the true frequency is under the stage before the meter picks up.
 
+In the full simulator, on 500 new seeds with correct entries, swings of 0.2 Hz and phase jumps, the loop still shed once: 5.6 MW, for a jump at the trough of a swing at 49.2 Hz.
+
 The audit now bounds the loop's MW by the deficit that it infers from the true frequency. It no longer blames a shed for a reclose that follows the return of the lost supply: 48 of 100 `disturbed` seeds
 failed that way, and no amount could have avoided it.
 
@@ -99,3 +101,10 @@ The replacement of a failed quota stays, since the frequency does not show a mis
 
 The same swings made the over-frequency reclose undo a line's relief. It now needs a rise of 600 ms that has clearly passed the last peak. Applied at every level, that delayed it
 by a scan in a rise of 2.6 Hz/s, which reached 51.51 Hz. So above 51 Hz it acts as before.
+
+## Jammed breakers
+
+With no controller and 60% of the breakers jammed, the largest import took 14 of 100 runs under the first stage. With 30% jammed, none went under 48.92 Hz.
+
+Each substation then replaced those of its loop's trips that were measured closed 100 ms later. That left 9 of the 100, and at 30% it raised the loop's shed from 4,442 to 5,013 MW for no gain,
+since the allowance already covers such breakers. It was reverted. The default's failed shares cannot be replaced locally at all: a share takes every feeder of its substation.

@@ -3,7 +3,7 @@
 ## Problem
 
 A meter that scans once a second crosses several stages in one step. Rules paced the stages by the estimated scan and rate of fall
-([the bug](bug-slow-frequency-scan-trips-stages.md)). A steep fall still tripped all four where three were needed, and one wrong scan tripped a stage.
+([the bug](bugs/detection/slow-frequency-scan-trips-stages.md)). A steep fall still tripped all four where three were needed, and one wrong scan tripped a stage.
 No rule can do better, because the samples are the same in both cases.
 
 ## Decision

@@ -11,6 +11,8 @@ and 8% on public ones. [Figures](../docs/figures.md#table-time) has the result. 
 **No table of a large grid verifies its triples.** On real processes that share one host, tables at the target size are [still 2.2 to 3.1 s apart](time-breakdown.md), and not 2.
 The controllers' total CPU time was not measured against release 0.2; the AC check, at about 9 s of CPU for each round, is now most of it.
 
+This file has the first design, and its figures have no AC data. [Tables as the live controller computes them](live-tables.md) continues it, and has the present result.
+
 ## Method
 
 `kept-tables-benchmark` drifts the loads as the simulator does. In this file, a is ACTIVSg2000 and p is case2869pegase, s is stressed, the number is the contingencies, and u has every unit registered.

@@ -44,13 +44,12 @@ On 300 seeds of each mix, 7 broad and 9 focused ones failed before, and 1 and 8 
 
 ## What was missed
 
-- **The p99 on real processes is 8 to 9 ms, for a goal of 5.** Two of 306 events waited about 60 ms. Six took 5 to 9 ms; their cause was not found.
-- **An urgent table takes 0.94 s at the median, and over 1 s in 28% of cases.** The activation lead is 500 ms of that. The monitor's two comparisons, the wait for events in flight and the computation make the rest. Those changes came 1 to 2 s after
-  events, when the scheduler can also wait for the frequency. A lead from measured delays would save about 200 ms on this network.
+- The p99 on real processes was 8 to 9 ms, for a goal of 5, and an urgent table took over 1 s in 28% of cases. [Large tables](large-tables.md#the-push) and [urgent tables](urgent-tables.md) have what followed.
 - From the fourth event of a burst on, a line's relief still waits for the storm budget: 9 of 102 events in bursts of six.
 - **Five events within 26 ms of a change of table opened 21 MW of relief that the final entry withholds** (focused seed 330077). An event with no hold has the same limit, but the hold used to hide it
   there, and one command kept the losing version. Holding every line's relief would end it, and the gain too.
-- With a silent site, the last target of 40% of the events still waits.
+- With a silent site, the last target of 40% of the simulated events still waits. On real processes 18 of 27 events waited, and **12.6% of the MW, for a goal of 5.** Five or more versions are candidates then,
+  so a target waits unless all of them select it. That run closed its feeders by hand every 5 s, which adds urgent tables and changes the entries. Only entries that stay the same for 10 s would end it.
 
 ## Wrong guesses
 

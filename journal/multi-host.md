@@ -297,3 +297,57 @@ journal has the alternatives, from `encoding-options-benchmark`.
 - Traffic between emulators and between replicas is not authenticated. Use a private network.
 - At 8 and 10 times rated, the hosts and tunnels delayed some bursts of protection datagrams by 40 to
   460 ms, in runs that passed too. So a run that only misses deadlines there exits with 3, not 1.
+
+## The stretch size on a public grid
+
+One 32-core host is saturated at the target size, so it cannot answer these questions:
+
+1. Are the repeated commands, the missing trips and the version mix of [those runs](time-breakdown.md) the host's, or the scheme's?
+2. What breaks first on case9241pegase, with 30,000 feeders, 1,000 contingencies and no multicast, while a controller's machine loses power and a zone is cut off?
+
+### First run: no commit for 70 s
+
+There were 38 hosts of 8 cores, 18,236 processes and no registered unit. After the first two losses that were held, at 33.7 s, no table was committed until the field nodes stopped at 106 s.
+The followers then stored 15 tables in 7 s.
+
+After a held event all 7,906 substations state their selection, mostly an empty one, in about 110 bytes. The leader proposed each again every second until it was committed.
+Each follower forwarded it every second too, and the leader proposed those as well. So once a commit took a second, the log grew by 9 MB a second, and never caught up.
+The same loop needs only a slow disk at a smaller size.
+
+| change | effect |
+| --- | --- |
+| The leader proposes no record that is in its uncommitted log. A follower pauses for 250 ms after a full batch. | With commits blocked for 5 s, 60 selections are in the log 60 times, not 420. |
+| Large batches of records are compressed in the log. | Under 4 bytes for an empty selection. |
+| Uncommitted entries get no slow start up to 3 MB. A table has 1.3 MB here, which was over the old limit. | 1.5 MB on an 80 ms path take under 0.25 s, not over 1 s. |
+
+**Wrong guess:** that consensus packets were waiting behind the field's in one socket, and needed a queue of their own. That queue was a symptom.
+
+### Second run: the main thread
+
+With those changes tables were committed throughout. But the controllers' main threads were 69 to 100% busy with no event:
+
+| part | leader | follower |
+| --- | --- | --- |
+| System calls that send | 50% | 23% |
+| Receiving, authenticating and handling control datagrams | 17% | 27% |
+| Snapshots of the telemetry, for `table_outdated` and for open branches | 11% | 15% |
+| Storing telemetry | 9% | 14% |
+
+Bursts are now sent by another thread, and an ordered map that took 6% is hashed. The leader's tables took 3.6 s at the median, so most events found only the local default.
+
+### Later runs, with every unit and with faults
+
+The leader's machine lost power at about 44 s, and the host of a zone with 362 substations was cut off from 57 to 72 s.
+
+| build | the leader's table: median; longest | between pushes | result |
+| --- | --- | --- | --- |
+| 2fcd0fde: cheaper pairs | 2.7; 5.9 s | 2.8 to 6.7 s | Tables expired, so four of the six losses that shed used the local default. 241 of 705 trips were late, up to 215 ms. P2 and P6 were violated, and no other promise. |
+| 71cba227: a shorter serial part, and pauses of the background work | 1.7; 3.9 s | 1.4 to 5.5 s | Thousands of substations were degraded in most 10 s intervals, although tables were committed in time. Trips took up to 264 ms. One loss tripped on a table and on the default, and another on two versions as well. |
+
+Both have the times of the second leader only. The first lost the dead leader's records, because I had put them on the disk that lost power. The second **was not audited**: I released the machines before noticing that
+one host's records had not been copied. So it does not show whether those two versions were early trips of one entry, or a mix. A run of the final code was spoiled by another job on the same machines.
+
+**The next bottleneck** is probably the push. Each of 7,906 substations gets its own copy of the common section and its zone's on both planes, every 2 s, and the busiest field hosts were 70 to 80% busy. That was not profiled.
+Deltas between tables would shrink it.
+
+The replicas of the grid did not exchange tripped units, so no earlier run on several hosts could have had any.

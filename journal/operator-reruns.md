@@ -8,9 +8,9 @@ busy cores. Nothing was rerun at rated size.
 | An element with both detectors lost showed as armed and secure. | `test_protection_state.py` | Fixed: `unprotected`, an insecure what-if, a lower import limit and its alarm. |
 | A cut-off controller served old settings as current. | `test_read_consistency.py`, and its checker on a new seed | Fixed: no violation in 3,175 calls under faults. |
 | Without a quorum a shed showed as 0 MW, and the what-if vouched for an expired table. | `test_read_consistency.py` | Fixed. |
-| A setting was in force before the field had it. | The same | It still showed for [detectors](bug-in-force-ignores-detectors.md), and is now fixed. |
+| A setting was in force before the field had it. | The same | It still showed for [detectors](bugs/operator/in-force-ignores-detectors.md), and is now fixed. |
 | A functional test with dead detectors never failed. | `test_commands.py` | Fixed. |
-| A new element joined an acknowledged alarm unseen. | A second substation was killed. | Fixed, except [across a restart](bug-acknowledgement-covers-new-elements.md), which now is too. |
+| A new element joined an acknowledged alarm unseen. | A second substation was killed. | Fixed, except [across a restart](bugs/operator/acknowledgement-covers-new-elements.md), which now is too. |
 | A double click acknowledged two alarms. An under-frequency shed had no alarm. | The console's tests in Chromium, and `test_protection_state.py` | Fixed. |
 | A normal trip raised telemetry alarms. | Two losses, watched for 8 s | Fixed: only `topology_change`. |
 | `clock_suspect` chattered. | Offsets of 1 to 20 ms on two nodes, 12 s each | Fixed: at most one raise and one clear for each. |
@@ -19,4 +19,4 @@ busy cores. Nothing was rerun at rated size.
 | An event that one substation reported was never stored. | Its detectors reached one substation, and were killed. | Fixed: stored after 10 s with all 7 trips, and `unknown_event`. |
 | An event that was reported after 32 tables had no entry. | Its reporters were paused for 44 versions. | Fixed: all 12 targets. |
 | The report at 150 ms can be only `unconfirmed`. | A target's substation was killed just before the loss. | Unchanged: `unconfirmed` at 116 ms, and `unreachable` at 509 to 545 ms. A round trip can take 160 ms, so no earlier verdict is possible. |
-| A snapshot was copied on the thread that reports. | `long-run-benchmark`, in one process | [It still showed](bug-snapshot-copy-delays-reports.md), and is now fixed. |
+| A snapshot was copied on the thread that reports. | `long-run-benchmark`, in one process | [It still showed](bugs/storage/snapshot-copy-delays-reports.md), and is now fixed. |

@@ -12,8 +12,8 @@ each controller and the breakers, while nodes are killed, paused, cut off and re
 
 The second run had 69 losses, 38 faults and 413 writes. None of its 3,651 reachable targets tripped late. Its three violations:
 
-- [An action was dated before its request](bug-action-dated-before-request.md).
-- [A functional test mixed two versions](bug-functional-test-mixes-versions.md). One detector lacked the newest table over 1 s after its push,
+- [An action was dated before its request](bugs/operator/action-dated-before-request.md).
+- [A functional test mixed two versions](bugs/operator/functional-test-mixes-versions.md). One detector lacked the newest table over 1 s after its push,
   with no injected fault. Why is not known.
 - One table's balance list was not in the order of its settings' priorities. That was not examined, but a table keeps the earlier order after an event.
 
@@ -23,9 +23,9 @@ The third run was made by a tester (a model) who wrote none of the fixes. It had
 
 | flags | cause |
 | --- | --- |
-| 3 | A table was skipped with no fault active, against none in the second run. Twice the leader heard "0 of 1200 substations", probably by the [rule for backlogs](bug-table-from-telemetry-backlog.md). The third was a change of leader that is not diagnosed. |
+| 3 | A table was skipped with no fault active, against none in the second run. Twice the leader heard "0 of 1200 substations", probably by the [rule for backlogs](bugs/amount/table-from-telemetry-backlog.md). The third was a change of leader that is not diagnosed. |
 | 21 | A substation restarted within 3 ms of five manual trips, which were not stored. Restorations left them open, and IEC 104 dated them 31 to 551 ms late. |
-| 883 | Three losses had [two IDs](bug-stream-announces-replaced-id.md), and the checker matches by ID. With the IDs merged, their reports and history are right. |
+| 883 | Three losses had [two IDs](bugs/operator/stream-announces-replaced-id.md), and the checker matches by ID. With the IDs merged, their reports and history are right. |
 | 13 | The checker's own errors: an event in the wrong episode, and an acknowledgement that ended rightly. |
 | 1 | A client received a timely status after a stall of the host. |
 
@@ -55,8 +55,8 @@ On a020ceb, at a load average over 200, 155 passed. These three also failed, and
 
 | script | cause |
 | --- | --- |
-| `default_blocked_by_obsolete_calculation` | [The product](bug-slow-default-opens-inhibited-feeder.md). With eight busy loops on its four cores, it failed before the fix and passed after it, in one run each. |
-| `reports_forget_earlier_event` | Both. A late trip on a slow host twice showed [a wrong prediction](bug-default-targets-from-uncommitted-version.md), which fits the first failure; that run's records are lost. The script also relied on the entry's last feeder, whose selection depends on the load level. It passes with the fix and the substation before that one. |
+| `default_blocked_by_obsolete_calculation` | [The product](bugs/local-default/slow-default-opens-inhibited-feeder.md). With eight busy loops on its four cores, it failed before the fix and passed after it, in one run each. |
+| `reports_forget_earlier_event` | Both. A late trip on a slow host twice showed [a wrong prediction](bugs/local-default/default-targets-from-uncommitted-version.md), which fits the first failure; that run's records are lost. The script also relied on the entry's last feeder, whose selection depends on the load level. It passes with the fix and the substation before that one. |
 | `damaged_free_page_blocks_recovery` | The script. Its three clients could not commit 10,000 entries in 140 s on a busy host, so the file was never damaged. With eight clients and 300 s, the controller moved the damaged store aside and recovered. |
 
 The scripts were ported again for 324a349, since the earlier ports were not kept. There, 155 of 160 passed on a busy host, among them those three.

@@ -30,3 +30,11 @@ Broad seed 190 first failed `P5 lower bound`, with 339 MW for an entry of 369 MW
 Under 60% packet loss, a make-up selected three feeders that an uncommitted event had just opened. Their command took the order's time, which
 was after the opening, so their 29.3 MW counted both as the entry's and as an uncommanded shed. My first guess, that the new imbalances had reached
 the make-up's limit, was wrong. A command now takes the earlier of the event's and the order's time. `makeup_overlaps_an_uncommitted_event` keeps the case.
+
+## A fall with no known cause
+
+A fall counted only once the frequency was 0.06 Hz below its own lagged mean, since the rate alone is noisy. A rate that predicts a drop beyond the security limit now counts by itself.
+That covers a fall that starts from a high frequency. One that is too young to be in the trend cannot be measured.
+
+A hidden loss that moves the frequency by under 0.02 Hz in 500 ms still gets a second headroom, which ends 0.07 Hz under the security limit and 0.33 Hz above the first stage. A lower threshold is within the meters' noise.
+The only other remedy is to withhold a sixth of the headroom whenever a supply's site is silent, which would shed more in every partition to protect a margin. It was not built.

@@ -83,3 +83,21 @@ Those overloads are beyond the entry, and also remain with no partition.
 
 A second check in the audit, of all sheds of an outage against the sum of its episodes' entries, was built and removed. Two circuits that trip seconds apart have small entries each, and a large combined one,
 which is what P5 promises. With that added, the check repeated `P5 relief bound`.
+
+## Relief beside the frequency loop
+
+With no detector, a unit and two lines give a deficit and an overload together. Relief counted the deficit as room for its shed, and the frequency loop shed for the same deficit
+within 120 ms before or after it: 182 MW for a loss of 106.
+
+| option | result |
+| --- | --- |
+| A substation refuses relief after its loop has shed, as it does a replacement | Not built. It misses relief that comes first, and the refused feeders count as used. |
+| No relief while the frequency falls | Not built. Relief often ends the fall, and then the loop sheds nothing. |
+| **Relief counts on no deficit, keeps its 10% margin also within the entry's budget, and counts the loop's and the stages' latest trips** | Of 80 such runs, 3 needed the reclose before and none after. The peak fell from 51.50 to 51.23 Hz, and 8 ended overloaded in both. |
+
+The three parts were not measured separately.
+
+## One opening is one loss
+
+The bound of relief took each element that is measured open for an unreported loss, unless an unreturned event named it. Two cases counted one opening again: a commanded unit whose plant cannot send
+(22 MW of relief in place of 3), and a returned supply whose silent substation had last shown it open. An opening is now a further loss only if the element has carried power since the last one that is known.

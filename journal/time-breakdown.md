@@ -74,7 +74,29 @@ Two further runs of 75 s registered every unit, had three losses within 200 ms, 
 | case2869pegase | 3,138 ms | 10, 80, 333 ms | 458 late reports. 152 commands for a loss came after its feeders had opened; they were closed by hand 2.7 s after it. 56 trips of the last loss were not in the history 4 s later. |
 | ACTIVSg2000, stressed | 2,200 ms | 2.5, 4.3, 116 ms | 2 late trips. The loss after the leader's death tripped on two versions. |
 
-No trip used the local default. In all three runs the emulator itself delivered 81 to 163 ms late, so they do not show whether the scheme or the host caused those violations. None is diagnosed.
+No trip used the local default. In all three runs the emulator itself delivered 81 to 163 ms late, so they do not show whether the scheme or the host caused those violations. [They were diagnosed later](slow-hosts.md).
 
 **What stands in the way.** One host is now saturated by its field nodes: 16 cores, largely for decoding a table that has barely changed, of which the storm terms are 80 to 93%. The controllers, which would have machines of their own,
 get the rest. The next steps are smaller storm terms, then a run with the controllers on other machines.
+
+## With terms read in place, spread writes and a paced push
+
+[Those changes](large-tables.md), and cheaper tables, gave this for `scenarios/target.toml`. It has every unit, and the hypervisor withheld 2 cores. The roles' 20 s now include one loss.
+
+| phase, in ms | half | 90% | last | why the last were last |
+| --- | --- | --- | --- | --- |
+| A controller computes a table | 1,105 | 2,703 | 4,613 | No free core: they got 3.1 cores, and waited for 10.6. |
+| The controllers have stored it, since the first | 77 | 122 | 19,866 | The killed leader, after its restart. |
+| From one push to the next | 2,465 | 4,631 | 6,233 | The computation. Every push began at least 440 ms before the activation. |
+| A node is armed, since the first push | 456 | 687 | 1,526 | The pacing. |
+| A substation has tripped, above its fastest path | 2.7 | 73 | 83 | A hold. Probably two versions were candidates, and 89% of this grid's entries change in a period. |
+
+| role | cores | of that in the kernel | threads waiting for a core | for the disk | kbit/s received on each plane |
+| --- | --- | --- | --- | --- | --- |
+| Controller | 3.1 | 23% | 11 | 3 | 59,786 |
+| Detector | 6.4 | 39% | 229 | 1.5 | 906 |
+| Substation | 6.8 | 35% | 42 | 2 | 370 |
+| Test bed | 6.4 | 65% | 592 | 0 | |
+
+The field nodes fell only from 16.3 to 13.2 cores, but the earlier run had no units and pushed less often, and its nodes received a third less.
+**The bottleneck is now the push of a 280 KB table to 3,400 processes,** at real-time priority, and then the controllers' share of what it leaves. About half of the field nodes' time is telemetry, heartbeats and relay messages.

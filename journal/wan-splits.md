@@ -51,5 +51,5 @@ The same 20 seeds, which were used for tuning. Each row includes those above it.
 - A side without a quorum cannot move a line's relief. That needs the grid model and measured flows.
 - A roster shows that a substation is dead, but not which other feeders relieve its branch, so its quota is still not replaced.
 - With no quorum and a load of over 110%, every remaining overload in the shipped scenario is of a line that the default had alarmed.
-- A report that names an empty roster would keep an episode that began on the default there, and so stop [the next table from ignoring that shed](bug-table-ignores-default-shed.md).
+- A report that names an empty roster would keep an episode that began on the default there, and so stop [the next table from ignoring that shed](bugs/local-default/table-ignores-default-shed.md).
   It would put substations that hold a live table on the default, on the word of detectors that may have been the only ones without one. It was not tried.

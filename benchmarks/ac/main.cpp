@@ -4,8 +4,8 @@
 
 #include <ctime>
 
-#include "arming/ac/ac_study.hpp"
-#include "arming/compute_table.hpp"
+#include "arming/calculation/compute_table.hpp"
+#include "arming/network/ac_study.hpp"
 #include "base/errors.hpp"
 #include "grid/grid_file.hpp"
 #include "scheme/table/entry.hpp"

@@ -61,7 +61,8 @@ void time_reads(ApiFixture& fixture) {
   for (const std::string path :
        {"status", "grid", "health", "zones", "matrix", "entry?contingencies=0,1,2", "tables/active",
         "settings", "episodes", "events", "events/0-1", "events/0-1/sequence.csv", "trips",
-        "trips?limit=1000", "metrics"}) {
+        "trips?limit=1000", "incidents", "incidents/0-1", "incidents/0-1?operations=all",
+        "metrics"}) {
     Samples samples;
     std::size_t body_size = 0;
     for (int sample = 0; sample < sample_count; ++sample) {

@@ -8,7 +8,7 @@
 #include <numbers>
 #include <random>
 
-#include "arming/compute_table.hpp"
+#include "arming/calculation/compute_table.hpp"
 #include "arming/reporting/computed_image.hpp"
 #include "base/time_units.hpp"
 #include "grid/grid_file.hpp"

@@ -1,12 +1,17 @@
-// Follows a drifting grid as a leader does, and compares its tables with fresh ones.
-// journal/kept-plan.md has the results.
+// Runs a leader's and a follower's computations on a drifting grid, and compares the leader's
+// tables with fresh ones. journal/kept-plan.md has the results.
 
 #include <fmt/format.h>
 #include <sys/resource.h>
 
+#include "arming/ac/ac_check.hpp"
+#include "arming/analysis/entry_physics.hpp"
+#include "arming/local_default/compute_default.hpp"
+#include "arming/network/ac_study.hpp"
 #include "arming/reporting/explain.hpp"
-#include "arming/table_plan.hpp"
+#include "arming/reporting/generator_advice.hpp"
 #include "benchmarks/arming/drifting_grid.hpp"
+#include "controller/tables/table_calculator.hpp"
 #include "scheme/table/entry.hpp"
 
 namespace ras {
@@ -18,10 +23,13 @@ struct KeptArguments : DriftArguments {
   /// Every so many periods have a fresh table too; 0 for none.
   std::size_t comparison_interval = 5;
   std::size_t sample_count = 1000;
-  /// From the start of one background search for triples to that of the next.
-  std::size_t search_interval = 30;
-  std::uint64_t max_triple_work_count = max_prompt_triple_work_count;
+  /// Until then the lines take their units, and the first background results arrive.
+  std::size_t warmup_count = 12;
+  /// A background computation ends after its CPU time divided by this.
+  double background_core_count = 4;
   std::optional<ContingencyId> opened_contingency;
+  bool omits_fresh = false;
+  bool prints_periods = false;
 };
 
 /// Every single, or sample_count random sets.
@@ -70,20 +78,48 @@ struct SetTotals {
   /// By a power flow of each set, with no margin.
   double insecure_count = 0;
   double wrong_claim_count = 0;
+  /// The verified sets that fail in AC, and those of them that are not within 2% of every rating.
+  double ac_failure_count = 0;
+  double large_ac_failure_count = 0;
 
   void add_sets(const GridModel& model, const ComputedTable& computed,
                 const std::vector<Contingencies>& sets) {
+    // A branch that is overloaded with no contingency has a higher limit than its rating.
+    std::vector<double> limits_mw = list_branch_limits_mw(model, {}, {});
+    for (const BaseOverload& overload : computed.details.base_overloads) {
+      limits_mw[overload.branch] = std::max<double>(limits_mw[overload.branch], overload.limit_mw);
+    }
+    std::optional<AcStudy> study;
+    if (model.ac) {
+      study.emplace(model, make_operating_point(model, computed.details));
+    }
     for (const Contingencies& set : sets) {
       const std::vector<FeederId> entry = get_entry(computed.table, set);
       ++count;
       load_mw += get_total_mw(computed.details, entry);
-      const EntrySecurity security = assess_entry(model, computed.details, set, entry,
-                                                  get_unit_entry(computed.table.common, set));
+      const UnitSet units = get_unit_entry(computed.table.common, set);
+      if (study && get_assurance(computed.details, set) == Assurance::verified) {
+        add_ac_result(study->solve_case(set, entry, units).result);
+      }
+      EntrySecurity security = assess_entry(model, computed.details, set, entry, units);
+      if (security.max_loading_percent > 100 && !computed.details.base_overloads.empty()) {
+        const EntryPhysics physics(model, computed.details, set, units);
+        security.max_loading_percent =
+            list_branch_overloads(physics.solve_after_shed(entry).branch_flow_mw, limits_mw).empty()
+                ? 100
+                : security.max_loading_percent;
+      }
       if (!security.is_secure()) {
         ++insecure_count;
         wrong_claim_count += is_wrong_claim(computed.details, set, security) ? 1 : 0;
       }
     }
+  }
+
+  void add_ac_result(const AcResult& result) {
+    const bool is_small = result.verdict == AcVerdict::overload && result.loading_percent <= 102;
+    ac_failure_count += result.has_failed() ? 1 : 0;
+    large_ac_failure_count += result.has_failed() && !is_small ? 1 : 0;
   }
 
   /// A radial line with no load behind it splits the grid, and can be verified.
@@ -102,8 +138,15 @@ void print_times(std::string_view name, std::vector<ElapsedTime> times) {
     mean = {mean.wall_ms + time.wall_ms / double(times.size()),
             mean.cpu_ms + time.cpu_ms / double(times.size())};
   }
-  fmt::print("{0}_wall_ms {1:.0f} {0}_max_wall_ms {2:.0f} {0}_cpu_ms {3:.0f}\n", name, mean.wall_ms,
-             std::ranges::max(times, {}, &ElapsedTime::wall_ms).wall_ms, mean.cpu_ms);
+  fmt::print("{0}_wall_ms {1:.0f} max {2:.0f} {0}_cpu_ms {3:.0f} count {4}\n", name, mean.wall_ms,
+             std::ranges::max(times, {}, &ElapsedTime::wall_ms).wall_ms, mean.cpu_ms, times.size());
+}
+
+std::string_view get_kind_name(ComputationKind kind) {
+  return kind == ComputationKind::ac_check       ? "ac_check"
+         : kind == ComputationKind::import_limit ? "import_probe"
+         : kind == ComputationKind::unit_search  ? "unit_search"
+                                                 : "triple_search";
 }
 
 class KeptTablesRun {
@@ -112,43 +155,60 @@ class KeptTablesRun {
       : arguments_(arguments),
         model_(load_grid(arguments.grid_file)),
         settings_(make_default_settings(model_)),
-        random_(arguments.seed) {}
+        random_(arguments.seed) {
+    history_.format_level = FormatLevel::level_1;
+    history_.models.push_back(std::make_shared<const ModelRevision>());
+    history_.settings.push_back(
+        std::make_shared<const SettingsRevision>(SettingsRevision{.settings = settings_}));
+    record_time("default", [&] {
+      history_.default_table = std::make_shared<const StoredTable>(make_stored_table(
+          compute_default_table(model_, settings_, arguments_.thread_count), {}, {}, 0));
+    });
+  }
 
   void run_period(std::size_t period) {
-    GridSnapshot snapshot = make_drifted_snapshot(model_, arguments_, period);
-    snapshot.time = TimePoint{period * timing::table_period};
-    const std::size_t change_period = arguments_.period_count - 1;
-    const bool has_change = arguments_.opened_contingency && period == change_period;
-    if (has_change) {
-      const Contingency& opened = model_.contingencies.at(*arguments_.opened_contingency);
-      (opened.kind == ContingencyKind::line ? snapshot.branches : snapshot.generators)
-          .at(opened.element) = {.is_closed = false};
+    const std::size_t last_period = arguments_.period_count - 1;
+    const bool has_change = arguments_.opened_contingency && period == last_period;
+    const TableCalculator::TableInputs inputs{take_snapshot(period, has_change), history_};
+    const TimePoint now = inputs.snapshot->time;
+    finish_background(now);
+    is_steady_ = period >= arguments_.warmup_count && !has_change;
+    if (period == last_period) {
+      TableCalculator successor(model_);
+      compute_leader_table("new_leader", successor, inputs);
     }
-    TablePlan plan;
-    ComputedTable computed;
-    ComputeOptions options = make_options();
-    options.next_plan = &plan;
-    const ElapsedTime time = measure_time([&] {
-      computed = compute_table(model_, snapshot, settings_, options);
-      byte_count_ = encode_table(computed);
-    });
-    const bool is_steady = period >= get_warmup_count() && !has_change;
-    times_[period == 0  ? "cold"
-           : has_change ? "change"
-           : is_steady  ? "steady"
-                        : "warmup"]
-        .push_back(time);
-    if (is_steady) {
+    const ComputationResult result = compute_leader_table(period == 0  ? "cold"
+                                                          : has_change ? "change"
+                                                          : is_steady_ ? "steady"
+                                                                       : "warmup",
+                                                          leader_, inputs);
+    const auto stored =
+        std::make_shared<const StoredTable>(std::get<CommitTable>(*result.command).table);
+    ComputedTable computed = decode_stored_table(*stored);
+    if (arguments_.prints_periods && period > 0) {
+      EntryChanges changes;
+      changes.add_tables(previous_, computed);
+      fmt::print(
+          "singles {:.0f} MW, new {:.0f} MW, changed {}, alarmed sets {}, base overloads {}\n",
+          changes.total_mw, changes.new_mw, changes.changed_count,
+          computed.details.alarmed_cases.size(), computed.details.base_overloads.size());
+    }
+    if (is_steady_) {
       changes_.add_tables(previous_, computed);
       triple_count_ += computed.details.max_verified_size == ContingencySet::max_size ? 1 : 0;
-      times_["follower"].push_back(measure_time([&] { check_as_follower(snapshot); }));
+      record_time("follower", [&] {
+        if (const auto check = follower_.make_follower_table(inputs)) {
+          check->run(1);
+        }
+      });
     }
-    plan_ = std::move(plan);
-    triples_ = plan_->triples ? plan_->triples : triples_;
-    run_background(period, snapshot);
+    for (const Computation& computation : leader_.handle_leader_table(result, inputs, now)) {
+      start_background(computation, now);
+    }
+    history_.tables = {{stored->image.id, stored}};
     if (const std::size_t interval = arguments_.comparison_interval;
-        (is_steady || has_change) && interval > 0 && (change_period - period) % interval == 0) {
-      compare_with_fresh(snapshot, computed);
+        (is_steady_ || has_change) && interval > 0 && (last_period - period) % interval == 0) {
+      compare_with_fresh(*inputs.snapshot, computed);
     }
     previous_ = std::move(computed);
   }
@@ -161,70 +221,98 @@ class KeptTablesRun {
     getrusage(RUSAGE_SELF, &usage);
     // NOLINTNEXTLINE(cppcoreguidelines-pro-type-union-access): as the C library declares it.
     const double peak_mb = double(usage.ru_maxrss) / 1024;
+    const auto steady_count = double(times_["steady"].size());
     fmt::print(
         "changed_entries_percent {:.1f} new_mw_percent {:.2f} triples_proved_percent {:.0f} "
-        "triple_work {} table_kb {} peak_mb {:.0f}\n",
+        "background_cpu_ms_per_period {:.0f} table_kb {} peak_mb {:.0f}\n",
         100 * changes_.changed_count / changes_.nonempty_count,
-        100 * changes_.new_mw / changes_.total_mw,
-        100 * triple_count_ / double(times_["steady"].size()), triples_ ? triples_->work_count : 0,
-        byte_count_ / 1000, peak_mb);
+        100 * changes_.new_mw / changes_.total_mw, 100 * triple_count_ / steady_count,
+        background_cpu_ms_ / steady_count, encode_table(previous_) / 1000, peak_mb);
     for (std::size_t index = 0; index < totals_.size() && totals_[0].first.count > 0; ++index) {
       const auto& [kept, fresh] = totals_.at(index);
       fmt::print(
-          "size {} extra_mw_percent {:+.1f} insecure_percent {:.2f} fresh {:.2f} wrong_claims {}\n",
+          "size {} extra_mw_percent {:+.1f} insecure_percent {:.2f} fresh {:.2f} wrong_claims {} "
+          "ac_failures {} large {} of {}\n",
           index + 1, 100 * (kept.load_mw / fresh.load_mw - 1),
           100 * kept.insecure_count / kept.count, 100 * fresh.insecure_count / fresh.count,
-          kept.wrong_claim_count);
+          kept.wrong_claim_count, kept.ac_failure_count, kept.large_ac_failure_count, kept.count);
     }
   }
 
  private:
-  /// The lines take their units over one round of reviews.
-  std::size_t get_warmup_count() const { return model_.trippable_units.empty() ? 2 : 9; }
-
-  ComputeOptions make_options() const {
-    return {.thread_count = arguments_.thread_count,
-            .unit_candidates = &candidates_,
-            .kept_plan = plan_ ? &*plan_ : nullptr,
-            .max_triple_work_count = arguments_.max_triple_work_count,
-            .kept_triples = triples_.get()};
+  ElapsedTime record_time(std::string_view name, const auto& function) {
+    const ElapsedTime time = times_[name].emplace_back(measure_time(function));
+    if (arguments_.prints_periods) {
+      fmt::print("{} {:.0f} ms, CPU {:.0f} ms\n", name, time.wall_ms, time.cpu_ms);
+    }
+    return time;
   }
 
-  void check_as_follower(const GridSnapshot& snapshot) const {
-    const TablePlan plan = extract_single_plan(previous_, settings_);
-    compute_table(model_, snapshot, settings_,
-                  {.includes_combinations = false, .kept_plan = &plan});
+  std::shared_ptr<const GridSnapshot> take_snapshot(std::size_t period, bool has_change) const {
+    GridSnapshot snapshot = make_drifted_snapshot(model_, arguments_, period);
+    snapshot.time = TimePoint{1h + period * timing::table_period};
+    if (has_change) {
+      const Contingency& opened = model_.contingencies.at(*arguments_.opened_contingency);
+      (opened.kind == ContingencyKind::line ? snapshot.branches : snapshot.generators)
+          .at(opened.element) = {.is_closed = false};
+    }
+    return std::make_shared<const GridSnapshot>(std::move(snapshot));
   }
 
-  /// A search takes about one period, so its result serves the tables from the second after it.
-  void run_background(std::size_t period, const GridSnapshot& snapshot) {
-    triples_ = searched_triples_ ? std::exchange(searched_triples_, nullptr) : triples_;
-    if (period == 0 && !model_.trippable_units.empty()) {
-      times_["unit_search"].push_back(measure_time([&] {
-        candidates_ = search_unit_candidates(model_, snapshot, settings_,
-                                             {.thread_count = arguments_.thread_count});
-      }));
+  ComputationResult compute_leader_table(std::string_view name, TableCalculator& calculator,
+                                         const TableCalculator::TableInputs& inputs) {
+    const TableId id{inputs.snapshot->time, history_.get_newest_version() + 1};
+    TableHeader header;
+    header.format_level = history_.format_level;
+    const TableDetails* const newest = history_.tables.empty() ? nullptr : &previous_.details;
+    ComputationResult result;
+    record_time(name, [&] {
+      result =
+          calculator.make_leader_table(inputs, {id, header, newest}).run(arguments_.thread_count);
+    });
+    return result;
+  }
+
+  /// It runs at once, and its result waits for the time at which it would have ended.
+  void start_background(const Computation& computation, TimePoint now) {
+    ComputationResult result;
+    const double cpu_ms = record_time(get_kind_name(computation.kind), [&] {
+                            result = computation.run(arguments_.thread_count);
+                          }).cpu_ms;
+    background_cpu_ms_ += is_steady_ ? cpu_ms : 0;
+    const double core_count =
+        computation.kind == ComputationKind::import_limit ? 1 : arguments_.background_core_count;
+    background_.emplace(now + 1us * std::lround(1000 * cpu_ms / core_count), std::move(result));
+  }
+
+  void finish_background(TimePoint now) {
+    while (!background_.empty() && background_.begin()->first <= now) {
+      auto node = background_.extract(background_.begin());
+      if (const auto next =
+              leader_.handle_background_result(std::move(node.mapped()), node.key())) {
+        start_background(*next, node.key());
+      }
     }
-    if (plan_->defers_triples && period % arguments_.search_interval ==
-                                     (get_warmup_count() - 2) % arguments_.search_interval) {
-      times_["triple_search"].push_back(measure_time([&] {
-        searched_triples_ = search_triple_plan(model_, snapshot, settings_, make_options());
-      }));
+  }
+
+  ComputedTable compute_fresh_table(const GridSnapshot& snapshot) {
+    ComputeOptions options{.thread_count = arguments_.thread_count};
+    if (!candidates_) {
+      candidates_ = search_checked_candidates(model_, snapshot, settings_, options);
     }
+    options.unit_candidates = &*candidates_;
+    return compute_checked_table(model_, snapshot, settings_, options);
   }
 
   void compare_with_fresh(const GridSnapshot& snapshot, const ComputedTable& computed) {
-    ComputedTable fresh;
-    times_["fresh"].push_back(measure_time([&] {
-      fresh =
-          compute_table(model_, snapshot, settings_,
-                        {.thread_count = arguments_.thread_count, .unit_candidates = &candidates_});
-      encode_table(fresh);
-    }));
+    const std::optional<ComputedTable> fresh =
+        arguments_.omits_fresh ? std::nullopt : std::optional(compute_fresh_table(snapshot));
     for (std::size_t index = 0; index < totals_.size(); ++index) {
       const auto sets = draw_sets(model_, index + 1, arguments_.sample_count, random_);
       totals_.at(index).first.add_sets(model_, computed, sets);
-      totals_.at(index).second.add_sets(model_, fresh, sets);
+      if (fresh) {
+        totals_.at(index).second.add_sets(model_, *fresh, sets);
+      }
     }
   }
 
@@ -232,15 +320,19 @@ class KeptTablesRun {
   GridModel model_;
   Settings settings_;
   std::mt19937 random_;
-  UnitCandidates candidates_;
-  std::optional<TablePlan> plan_;
-  std::shared_ptr<const TriplePlan> triples_;
-  std::shared_ptr<const TriplePlan> searched_triples_;
+  History history_;
+  TableCalculator leader_{model_};
+  TableCalculator follower_{model_};
+  std::multimap<TimePoint, ComputationResult> background_;
+  bool is_steady_ = false;
+  /// Of the computations that have started in steady periods.
+  double background_cpu_ms_ = 0;
+  /// For the fresh tables.
+  std::optional<UnitCandidates> candidates_;
   ComputedTable previous_;
   std::map<std::string_view, std::vector<ElapsedTime>> times_;
   EntryChanges changes_;
   double triple_count_ = 0;
-  std::size_t byte_count_ = 0;
   /// By size less 1: for the kept tables, and for the fresh ones.
   std::array<std::pair<SetTotals, SetTotals>, ContingencySet::max_size> totals_;
 };
@@ -254,10 +346,11 @@ int main(int argc, char** argv) {
   arguments.add_options(app);
   app.add_option("--compare-every", arguments.comparison_interval, "Periods; 0 for no fresh table");
   app.add_option("--samples", arguments.sample_count, "Pairs and triples in each comparison");
-  app.add_option("--search-every", arguments.search_interval,
-                 "Periods between searches for triples")
+  app.add_option("--warmup", arguments.warmup_count, "Periods that do not count as steady")
       ->check(CLI::PositiveNumber);
-  app.add_option("--max-triple-work", arguments.max_triple_work_count);
+  app.add_option("--background-cores", arguments.background_core_count)->check(CLI::PositiveNumber);
+  app.add_flag("--no-fresh", arguments.omits_fresh, "A comparison checks only the kept table");
+  app.add_flag("--verbose", arguments.prints_periods, "Prints the time of each computation");
   app.add_option("--open", arguments.opened_contingency, "Opens this element in the last period");
   CLI11_PARSE(app, argc, argv);
   ras::KeptTablesRun run(arguments);

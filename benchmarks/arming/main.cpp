@@ -2,7 +2,7 @@
 
 #include <benchmark/benchmark.h>
 
-#include "arming/compute_table.hpp"
+#include "arming/calculation/compute_table.hpp"
 #include "arming/estimation/telemetry_store.hpp"
 #include "arming/optimization/makeup.hpp"
 #include "scheme/protocol/table_image.hpp"

@@ -19,6 +19,8 @@ from campaign_scenarios import BIN_DIRECTORY, Table, format_scenario, make_step
 MAX_OVERHEAD_MS = 5
 # Detectors are silent for this long before the first event, so that every table has expired.
 SILENCE_LEAD_S = 16
+# A snapshot that is taken this long after a switching has its telemetry.
+TELEMETRY_DELAY_US = 100_000
 
 
 @dataclass
@@ -26,6 +28,10 @@ class Totals:
     overheads_ms: list[float] = field(default_factory=list)
     tripped_mw: float = 0
     waiting_mw: float = 0
+    # For each event that waited: its overhead, and its time less the nearest activation.
+    slow_events_ms: list[tuple[int, int]] = field(default_factory=list)
+    # By action: the time from the step until a table that follows it is active.
+    change_times_ms: defaultdict[str, list[int]] = field(default_factory=lambda: defaultdict(list))
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -38,6 +44,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--burst-size", type=int, default=3, help="events in each cycle")
     parser.add_argument("--burst-s", type=float, default=3, help="they are spread over this time")
     parser.add_argument("--cycle-s", type=float, default=12)
+    parser.add_argument("--settings", action="store_true", help="change one in each cycle")
     parser.add_argument("--real", action="store_true", help="on processes, not in virtual time")
     return parser.parse_args()
 
@@ -49,7 +56,7 @@ def make_scenario(arguments: argparse.Namespace, seed: int) -> Table:
     if arguments.condition == "silent_site":
         steps.append(make_step(0, "kill", nodes=["detector:0", "detector:1"]))
         start_s = SILENCE_LEAD_S
-    for _ in range(arguments.cycle_count):
+    for cycle in range(arguments.cycle_count):
         at_s = start_s + generator.uniform(0, 2)
         offsets_ms = sorted(
             generator.sample(range(int(1000 * arguments.burst_s)), arguments.burst_size)
@@ -62,12 +69,20 @@ def make_scenario(arguments: argparse.Namespace, seed: int) -> Table:
             make_step(at_s, "trip", select="random", count=len(offsets_ms), offsets_ms=offsets_ms),
             make_step(end_s, "close_by_hand"),
         ]
+        if arguments.settings:
+            steps.append(make_step(end_s + 3, "set_settings", protected_feeders=[cycle]))
         start_s += arguments.cycle_s
     return {"seed": seed, "duration_s": math.ceil(start_s), "step": steps}
 
 
 def read_records(path: Path) -> list[Table]:
     return [json.loads(line) for line in path.read_text().splitlines()]
+
+
+def read_pushes(directory: Path) -> list[Table]:
+    """Empty for a run in virtual time."""
+    lines = read_records(directory / "log.jsonl")
+    return [line for line in lines if line.get("event") == "version_pushed"]
 
 
 def add_run(directory: Path, totals: Totals) -> None:
@@ -95,9 +110,30 @@ def add_run(directory: Path, totals: Totals) -> None:
             totals.tripped_mw += command["load_mw"]
             if latency_us - floor_us > 1000 * MAX_OVERHEAD_MS:
                 totals.waiting_mw += command["load_mw"]
-    for event_trips in trips.values():
+    activations_us = [push["activation_time_us"] for push in read_pushes(directory)]
+    for voted_at_us, event_trips in trips.items():
         latencies_us, event_floors_us = zip(*event_trips, strict=True)
         totals.overheads_ms.append((max(latencies_us) - max(event_floors_us)) / 1000)
+        if totals.overheads_ms[-1] > MAX_OVERHEAD_MS and activations_us:
+            offset_us = min((voted_at_us - time_us for time_us in activations_us), key=abs)
+            totals.slow_events_ms.append((round(totals.overheads_ms[-1]), offset_us // 1000))
+
+
+def add_changes(directory: Path, totals: Totals) -> None:
+    """A setting's time runs from the request, and so includes its commit."""
+    pushes = [push for push in read_pushes(directory) if "snapshot_time_us" in push]
+    for step in read_records(directory / "steps.jsonl"):
+        earlier = [push for push in pushes if push["snapshot_time_us"] <= step["time_us"]]
+        later = []
+        if step["action"] == "close_by_hand":
+            seen_at_us = step["time_us"] + TELEMETRY_DELAY_US
+            later = [push for push in pushes if push["snapshot_time_us"] >= seen_at_us]
+        elif step["action"] == "set_settings" and earlier:
+            revision = earlier[-1]["settings_revision"]
+            later = [push for push in pushes if push["settings_revision"] > revision]
+        if later:
+            time_us = later[0]["activation_time_us"] - step["time_us"]
+            totals.change_times_ms[step["action"]].append(time_us // 1000)
 
 
 def print_totals(totals: Totals) -> None:
@@ -110,6 +146,10 @@ def print_totals(totals: Totals) -> None:
     slow_count = sum(overhead_ms > MAX_OVERHEAD_MS for overhead_ms in overheads_ms)
     print(f"{count} events; overhead in ms: {percentiles}; {slow_count} over {MAX_OVERHEAD_MS} ms")
     print(f"{totals.waiting_mw / totals.tripped_mw:.2%} of {totals.tripped_mw:.0f} MW waited")
+    if totals.slow_events_ms:
+        print("Overhead, and time since the nearest activation, in ms:", *totals.slow_events_ms)
+    for action, times_ms in totals.change_times_ms.items():
+        print(f"From {action} until a table follows it, in ms:", *sorted(times_ms))
 
 
 def main() -> int:
@@ -131,6 +171,7 @@ def main() -> int:
             )
         print(f"seed {seed}: exit status {status}", flush=True)
         add_run(directory, totals)
+        add_changes(directory, totals)
     print_totals(totals)
     return 0
 

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "arming/compute_table.hpp"
+#include "arming/calculation/compute_table.hpp"
 #include "benchmarks/controller/step_timer.hpp"
 #include "controller/state/replicated_state.hpp"
 #include "controller/tracking/event_summary.hpp"

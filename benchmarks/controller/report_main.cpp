@@ -5,7 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <random>
 
-#include "arming/compute_table.hpp"
+#include "arming/calculation/compute_table.hpp"
 #include "base/errors.hpp"
 #include "benchmarks/controller/step_timer.hpp"
 #include "benchmarks/scaled_grid.hpp"

@@ -8,7 +8,7 @@
 #include <numeric>
 #include <random>
 
-#include "arming/compute_table.hpp"
+#include "arming/calculation/compute_table.hpp"
 #include "base/codec.hpp"
 #include "base/errors.hpp"
 #include "benchmarks/multihost/cost_inputs.hpp"

@@ -4,7 +4,7 @@
 
 #include <numeric>
 
-#include "arming/compute_table.hpp"
+#include "arming/calculation/compute_table.hpp"
 #include "benchmarks/multihost/cost_inputs.hpp"
 #include "field/table_decoding.hpp"
 #include "scheme/protocol/table_image.hpp"

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "arming/compute_table.hpp"
+#include "arming/calculation/compute_table.hpp"
 #include "base/time_units.hpp"
 #include "scheme/protocol/handover.hpp"
 #include "scheme/protocol/table_image.hpp"

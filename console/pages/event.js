@@ -31,13 +31,19 @@ function describeChange(event) {
 /** @param {{status: string}} target */
 const hasSucceeded = (target) => target.status === "tripped" || target.status === "confirmed";
 
+/** @param {{status: string}} target */
+function createStatusCell(target) {
+  const severity = target.status === "blocked" ? "warning" : "critical";
+  return createCell(formatIdentifier(target.status), !hasSucceeded(target) && severity);
+}
+
 /** @param {Target[]} targets */
 function createTargetTable(targets) {
   const rows = targets.map((target) => [
     `${target.feeder_name} (${target.feeder})`,
     target.substation_name,
     target.zone_name,
-    createCell(formatIdentifier(target.status), !hasSucceeded(target) && "critical"),
+    createStatusCell(target),
     target.trip?.cause,
     target.trip && formatMw(target.trip.load_mw),
     createCell(
@@ -55,7 +61,7 @@ function createTargetTable(targets) {
 function renderUnits({ unit_targets: targets, episode }) {
   const rows = targets.map((target) => [
     target.unit_name,
-    createCell(formatIdentifier(target.status), !hasSucceeded(target) && "critical"),
+    createStatusCell(target),
     target.trip?.cause,
     target.trip && formatMw(target.trip.output_mw),
     createCell(
@@ -118,7 +124,7 @@ function renderOpenings(grid, { openings }) {
 
 /** @param {Grid} grid @param {EventReport} event */
 function renderReport(grid, event) {
-  const missingLabel = event.is_test ? "Not confirmed" : "Not tripped";
+  const missingLabel = event.is_test || event.is_monitor_only ? "Not confirmed" : "Not tripped";
   const stages = event.openings.find((opening) => opening.cause === "underfrequency");
   const loop = event.openings.find((opening) => opening.cause === "frequency_loop");
   const makeup = event.openings.find((opening) => opening.cause === "makeup");
@@ -126,11 +132,17 @@ function renderReport(grid, event) {
   const makeupMw = event.targets
     .filter((target) => target.status === "tripped" && target.trip?.cause === "makeup")
     .reduce((sum, target) => sum + (target.trip?.load_mw ?? 0), 0);
+  /** @param {Target} target */
+  const isBlocked = (target) => target.status === "blocked";
   return [
+    event.is_monitor_only &&
+      createParagraph("The scheme was monitor-only. A blocked target would have opened.", "warning"),
     createParagraph(
       `${event.is_test ? "Functional test (no breaker was opened) of" : describeChange(event)} ${event.contingency_name} (${event.contingency}), ` +
         `detected ${formatTime(event.detected_at_us)}. ${event.is_acknowledged ? "The record is committed." : "The record is not yet committed."}`,
     ),
+    !event.is_test &&
+      createRow(createElement("a", { href: `#/incident/${event.event_id}` }, "Incident report")),
     createFigures(
       createFigure(
         "Last command",
@@ -142,6 +154,8 @@ function renderReport(grid, event) {
       ...(event.is_test
         ? []
         : createLoadFigures(event.added_entry_mw, Math.max(0, event.tripped_mw - makeupMw))),
+      event.blocked_mw > 0 && createFigure("Blocked", formatMw(event.blocked_mw)),
+      event.blocked_unit_mw > 0 && createFigure("Blocked units", formatMw(event.blocked_unit_mw)),
       loop && createFigure("Frequency loop", formatMw(loop.load_mw), "critical"),
       stages && createFigure("Under-frequency stages", formatMw(stages.load_mw), "critical"),
       makeup && createFigure("Make-up for the episode", formatMw(makeup.load_mw)),
@@ -156,8 +170,10 @@ function renderReport(grid, event) {
     createSection(`Feeders ${event.is_test ? "confirmed" : "commanded"}, by time since detection`, createTimeline(event)),
     createSection(
       event.unit_targets.length > 0 ? `${missingLabel}: feeders` : missingLabel,
-      createTargetTable(event.targets.filter((target) => !hasSucceeded(target))),
+      createTargetTable(event.targets.filter((target) => !hasSucceeded(target) && !isBlocked(target))),
     ),
+    event.targets.some(isBlocked) &&
+      createSection("Would have opened", createTargetTable(event.targets.filter(isBlocked))),
     createSection(
       `${event.is_test ? "Confirmed" : "Tripped"}${event.unit_targets.length > 0 ? ": feeders" : ""}`,
       createTargetTable(event.targets.filter(hasSucceeded)),

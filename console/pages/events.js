@@ -10,7 +10,9 @@ const stepNames = { partial_loss: "partial loss", recovery: "recovery" };
 
 /** @param {EventTotals} event */
 export function countUntripped(event) {
-  return event.target_count - (event.status_counts[event.is_test ? "confirmed" : "tripped"] ?? 0);
+  const counts = event.status_counts;
+  const blockedCount = event.is_monitor_only ? (counts["blocked"] ?? 0) : 0;
+  return event.target_count - (counts[event.is_test ? "confirmed" : "tripped"] ?? 0) - blockedCount;
 }
 
 /** @param {EventTotals} event */
@@ -23,6 +25,11 @@ function describeKind(event) {
   return event.commanded_by ? `tripped for ${event.commanded_by}` : (stepNames[event.kind] ?? "real");
 }
 
+/** @param {EventTotals} event */
+function describeLoad({ tripped_mw: trippedMw, blocked_mw: blockedMw }) {
+  return `${formatMw(trippedMw)}${blockedMw > 0 ? ` (${formatMw(blockedMw)} blocked)` : ""}`;
+}
+
 /** @param {EventTotals[]} events */
 export function createEventTable(events) {
   const rows = events.map((event) => [
@@ -31,7 +38,7 @@ export function createEventTable(events) {
     `${event.contingency_name} (${event.contingency})`,
     event.is_test ? "test" : describeKind(event),
     createCell(formatVersion(event), event.version === 0 && "warning"),
-    event.is_test ? "none" : formatMw(event.tripped_mw),
+    event.is_test ? "none" : describeLoad(event),
     event.tripped_unit_mw > 0 && formatMw(event.tripped_unit_mw),
     event.target_count,
     createCell(countUntripped(event), countUntripped(event) > 0 && "critical"),

@@ -2,6 +2,7 @@ import { readApi } from "../api.js";
 import { createElement } from "../dom.js";
 import { formatIdentifier, formatName, formatTime } from "../format.js";
 import { createCell, createLivePage, createSection, createTable } from "../widgets.js";
+import { createMonitorOnlySection } from "./monitor_only.js";
 import { createUpgradeSection } from "./upgrade.js";
 
 /** @param {NodeHealth} node */
@@ -120,8 +121,12 @@ function createDetectorTable(grid, health) {
 /** @param {Context} context */
 export function createHealthPage(context) {
   return createLivePage("Health", async () => {
-    /** @type {[Health, Upgrade]} */
-    const [health, upgrade] = await Promise.all([readApi("/health"), readApi("/upgrade")]);
+    /** @type {[Health, Upgrade, MonitorOnly]} */
+    const [health, upgrade, monitorOnly] = await Promise.all([
+      readApi("/health"),
+      readApi("/upgrade"),
+      readApi("/monitor-only"),
+    ]);
     const rolloutRows = health.rollout.map((step) => [
       `${step.version}${step.version === health.active_version ? " (active)" : step.version > health.active_version ? " (next)" : ""}`,
       step.substation_count,
@@ -138,6 +143,7 @@ export function createHealthPage(context) {
           ...listEmsSections(health),
           createSection("Abnormal detection", createDetectionTable(context.grid, health)),
           createSection("Abnormal substations", createSubstationTable(context.grid, health)),
+          createMonitorOnlySection(context, monitorOnly),
           createUpgradeSection(context, upgrade),
         ),
         createSection("Detectors", createDetectorTable(context.grid, health)),

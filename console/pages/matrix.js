@@ -1,6 +1,6 @@
 import { readApi } from "../api.js";
 import { createElement } from "../dom.js";
-import { formatIdentifier, formatInteger, formatName, formatVerification } from "../format.js";
+import { formatIdentifier, formatInteger, formatMw, formatName, formatVerification } from "../format.js";
 import {
   createCell,
   createField,
@@ -20,6 +20,7 @@ const headings = [
   "Shortfall",
   "Feeders",
   "Unit MW",
+  "UF plan %",
   "Verified by",
 ];
 
@@ -72,12 +73,24 @@ function createMatrixRow(row) {
     ),
     createCell(row.feeder_count, "number"),
     createCell(row.units.length > 0 && formatInteger(Math.ceil(row.unit_mw)), "number"),
+    createCell(row.underfrequency_mw > 0 && row.underfrequency_percent.toFixed(1), "number"),
     createCell(formatVerification(row), row.verified_by === "none" && "warning"),
     row.zone_mw.map((loadMw) =>
       loadMw > 0
         ? createCell(Math.ceil(loadMw), `number level-${Math.ceil(3 * (loadMw / peakMw))}`)
         : createElement("td"),
     ),
+  );
+}
+
+/** @param {Matrix} matrix */
+function describeUnderfrequencyPlan({ underfrequency_stages: stages, contingencies, groups }) {
+  /** @param {"load_mw" | "reserved_mw"} member */
+  const formatTotal = (member) => formatMw(stages.reduce((sum, stage) => sum + stage[member], 0));
+  const maxPercent = Math.max(0, ...[...contingencies, ...groups].map((row) => row.underfrequency_percent));
+  return (
+    `The under-frequency (UF) plan has ${formatTotal("load_mw")} in ${stages.length} stages, of which ` +
+    `${formatTotal("reserved_mw")} are reserved. An entry uses up to ${maxPercent.toFixed(1)}% of it.`
   );
 }
 
@@ -107,11 +120,12 @@ export function createMatrixPage(context) {
     );
     return [
       createParagraph(
-        `Version ${matrix.table.version}, settings revision ${matrix.table.settings_revision}. All values are MW. ` +
+        `Version ${matrix.table.version}, settings revision ${matrix.table.settings_revision}. Values are MW. ` +
           `${formatInteger(matrix.verified_case_count)} cases verified; ${formatInteger(matrix.alarmed_case_count)} are not secured. ` +
           `Sets of more than ${matrix.max_verified_size} are unverified.`,
         "muted",
       ),
+      createParagraph(describeUnderfrequencyPlan(matrix), "muted"),
       createElement(
         "table",
         { class: "matrix" },

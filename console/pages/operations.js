@@ -15,6 +15,7 @@ import {
   createTable,
 } from "../widgets.js";
 import { createFeederSection, createRestorationSection } from "./restoration.js";
+import { createRestoreControls } from "./shed_feeders.js";
 import { createContingencySelect } from "./what_if.js";
 
 /** @param {Context} context */
@@ -141,8 +142,12 @@ function createResultCell(context, command) {
 /** @param {Context} context @param {string} cursor Empty for the newest actions. */
 export function createOperationsPage(context, cursor) {
   async function renderState() {
-    /** @type {[Zones, List<Action>]} */
-    const [zones, actions] = await Promise.all([readApi("/zones"), readPage("/actions", cursor)]);
+    /** @type {[Zones, List<Action>, Reserve]} */
+    const [zones, actions, reserve] = await Promise.all([
+      readApi("/zones"),
+      readPage("/actions", cursor),
+      readApi("/shed-feeders"),
+    ]);
     const rows = actions.items.map((action) => [
       formatTime(action.time_us),
       action.user,
@@ -155,7 +160,7 @@ export function createOperationsPage(context, cursor) {
       createElement(
         "div",
         { class: "columns" },
-        createRestorationSection(context, zones),
+        createRestorationSection(context, zones, reserve),
         createSection(
           "Operator actions",
           createTable(["Time", "User", "Action", "Result", "Comment"], rows),
@@ -170,6 +175,7 @@ export function createOperationsPage(context, cursor) {
       { class: "columns" },
       createTestControls(context),
       createShedControls(context),
+      createRestoreControls(context),
     ),
   ]);
 }

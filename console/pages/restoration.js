@@ -1,4 +1,5 @@
 import { callApi } from "../api.js";
+import { createElement } from "../dom.js";
 import { formatFeeder } from "../format.js";
 import {
   confirmAction,
@@ -8,26 +9,17 @@ import {
   createSection,
   createTable,
 } from "../widgets.js";
+import { createReserveFigures, previewRestoration } from "./shed_feeders.js";
 
-/** @param {Context} context @param {Zones} state */
-export function createRestorationSection(context, { zones, shed_revision: shedRevision }) {
-  /** @param {string} label @param {number | null} zone @param {number} feederCount */
-  const createRestoreButton = (label, zone, feederCount) => {
-    const text = `Reclose ${feederCount} feeders in ${zone === null ? "all zones" : context.grid.zones[zone].name}, except inhibited ones and those that need a confirmation. Check first that the grid can carry them.`;
-    /** @param {string} comment @param {string} key */
-    const restore = (comment, key) =>
-      callApi(
-        "POST",
-        "/restorations",
-        { zone, expected_shed_revision: shedRevision, comment },
-        key,
-      );
-    return createButton(
+/** @param {Context} context @param {Zones} state @param {Reserve} reserve */
+export function createRestorationSection(context, { zones, shed_revision: shedRevision }, reserve) {
+  /** @param {string} label @param {number | null} zone */
+  const createRestoreButton = (label, zone) =>
+    createButton(
       label,
-      () => confirmAction("Restore", [createParagraph(text)], restore),
+      () => previewRestoration(context, { zone }, shedRevision),
       context.hasRole("operator"),
     );
-  };
   const shedZones = zones
     .filter((zone) => zone.shed_feeders.length > 0)
     .sort((first, second) => second.priority - first.priority);
@@ -35,22 +27,19 @@ export function createRestorationSection(context, { zones, shed_revision: shedRe
     context.grid.zones[zone.zone].name,
     zone.priority,
     zone.shed_feeders.length,
-    createRestoreButton("Restore zone", zone.zone, zone.shed_feeders.length),
+    createRestoreButton("Restore zone", zone.zone),
   ]);
   const unconfirmedCount = zones.flatMap((zone) => zone.unconfirmed_feeders).length;
   const emptyText = unconfirmedCount > 0 ? "No shed is confirmed." : "No feeder is shed.";
   return createSection(
     "Restoration",
+    shedZones.length > 0 && createReserveFigures(reserve),
     createTable(["Zone", "Priority", "Feeders shed", ""], rows, emptyText),
     unconfirmedCount > 0 &&
       createParagraph(`${unconfirmedCount} feeders at silent substations may be shed.`, "warning"),
     createRow(
-      shedZones.length > 0 &&
-        createRestoreButton(
-          "Restore all",
-          null,
-          shedZones.flatMap((zone) => zone.shed_feeders).length,
-        ),
+      shedZones.length > 0 && createRestoreButton("Restore all", null),
+      shedZones.length > 0 && createElement("a", { href: "#/shed-feeders" }, "Restore by feeder"),
     ),
     context.status.is_episode_open &&
       createParagraph(

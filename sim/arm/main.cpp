@@ -8,6 +8,7 @@
 
 #include "arming/ac/ac_check.hpp"
 #include "arming/estimation/drift_meter.hpp"
+#include "arming/estimation/screening_parameters.hpp"
 #include "arming/import_limit/import_search.hpp"
 #include "arming/local_default/compute_default.hpp"
 #include "arming/local_default/load_range.hpp"
@@ -63,7 +64,7 @@ std::vector<float> measure_drifts(const GridModel& model, const std::string& pat
       throw InputError("{}: a sample has {} loads, but the grid has {} feeders", path,
                        feeder_mw.size(), model.feeders.size());
     }
-    meter.add_sample(std::move(feeder_mw), time += DriftMeter::sample_period);
+    meter.add_sample(std::move(feeder_mw), time += ScreeningParameters::drift_sample_period);
   }
   return meter.compute_zone_drifts();
 }

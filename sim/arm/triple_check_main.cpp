@@ -9,8 +9,8 @@
 
 #include "arming/ac/ac_check.hpp"
 #include "arming/estimation/operating_point.hpp"
-#include "arming/parallel_for.hpp"
 #include "base/errors.hpp"
+#include "base/parallel_for.hpp"
 #include "grid/grid_file.hpp"
 #include "scheme/table/entry.hpp"
 

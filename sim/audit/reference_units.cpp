@@ -30,8 +30,16 @@ ReferenceUnits::ReferenceUnits(const nlohmann::json& table)
     for (const nlohmann::json& credit : item.at("credits")) {
       rule.credit += credit.at("amount").get<std::int64_t>();
     }
-    for (const std::size_t index : item.value("units", std::vector<std::size_t>())) {
-      rule.units.insert(units.at(index).at("generator").get<UnitId>());
+    const auto read_units = [&](const nlohmann::json& owner) {
+      std::set<UnitId> ids;
+      for (const std::size_t index : owner.value("units", std::vector<std::size_t>())) {
+        ids.insert(units.at(index).at("generator").get<UnitId>());
+      }
+      return ids;
+    };
+    rule.units = read_units(item);
+    for (const nlohmann::json& pair : item.value("pair_units", nlohmann::json::array())) {
+      rule.pair_units[pair.at("partner")] = read_units(pair);
     }
   }
 }
@@ -42,12 +50,22 @@ std::optional<ContingencyId> ReferenceUnits::Unit::find_loss(const Members& memb
   return own == own_contingencies.rend() ? std::nullopt : std::optional(*own);
 }
 
-std::set<UnitId> ReferenceUnits::select_units(const Members& members) const {
-  std::set<UnitId> selected;
+std::multiset<UnitId> ReferenceUnits::list_unit_uses(const Members& members) const {
+  std::multiset<UnitId> uses;
   for (const ContingencyId id : members) {
-    selected.insert(rules_[id].units.begin(), rules_[id].units.end());
+    uses.insert(rules_[id].units.begin(), rules_[id].units.end());
+    for (const auto& [partner, units] : rules_[id].pair_units) {
+      if (members.contains(partner)) {
+        uses.insert(units.begin(), units.end());
+      }
+    }
   }
-  return selected;
+  return uses;
+}
+
+std::set<UnitId> ReferenceUnits::select_units(const Members& members) const {
+  const std::multiset<UnitId> uses = list_unit_uses(members);
+  return {uses.begin(), uses.end()};
 }
 
 template <typename Function>
@@ -60,11 +78,8 @@ std::int64_t ReferenceUnits::sum_units(const Members& members, const Function& g
 }
 
 bool ReferenceUnits::has_shared_unit(const Members& members) const {
-  std::int64_t use_count = 0;
-  for (const ContingencyId id : members) {
-    use_count += std::ssize(rules_[id].units);
-  }
-  return use_count > sum_units(members, [&](const Unit& unit) { return !unit.find_loss(members); });
+  return std::ssize(list_unit_uses(members)) >
+         sum_units(members, [&](const Unit& unit) { return !unit.find_loss(members); });
 }
 
 bool ReferenceUnits::exceeds_cap(const Members& members) const {
@@ -87,7 +102,7 @@ std::pair<std::vector<ContingencyId>, std::ptrdiff_t> ReferenceUnits::drop_comma
       kept_count += is_relieved ? 1 : 0;
     }
     if (is_relieved) {
-      commanded.insert(rules_[id].units.begin(), rules_[id].units.end());
+      commanded = select_units({members.begin(), members.begin() + position});
     }
   }
   return {kept, kept_count};

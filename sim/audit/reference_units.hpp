@@ -56,8 +56,12 @@ class ReferenceUnits {
     std::int64_t loss = 0;
     std::int64_t credit = 0;
     std::int64_t source_count = 1;
+    /// By partner.
+    std::map<ContingencyId, std::set<UnitId>> pair_units;
   };
 
+  /// With a unit once for each member and pair that trips it.
+  std::multiset<UnitId> list_unit_uses(const Members& members) const;
   /// The loss of the members' units, less what each member loses of that, up to its limit.
   std::int64_t sum_losses_beyond(const Members& members, std::int64_t Rule::*limit) const;
 

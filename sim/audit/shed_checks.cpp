@@ -110,21 +110,6 @@ double sum_alternative_mw(const RunRecords& run, Episode episode, double makeup_
   return total_mw;
 }
 
-/// The table trips whose feeders were closed again before the episode's last loss.
-double sum_reclosed_mw(const RunRecords& run, Episode episode) {
-  const TimePoint last_time = episode.back().loss->time;
-  double total_mw = 0;
-  for (const ExpectedShed& shed : episode) {
-    for (const Command* const trip : run.trips[shed.loss->index]) {
-      if (trip->has_operated && trip->cause == "table" && trip->time < last_time &&
-          !run.is_open(trip->feeder, last_time)) {
-        total_mw += trip->load_mw;
-      }
-    }
-  }
-  return total_mw;
-}
-
 Excuse find_excess_excuse(const Audit& audit, Episode episode, ShedTotals& totals,
                           double excess_mw) {
   const RunRecords& run = audit.run;
@@ -135,11 +120,6 @@ Excuse find_excess_excuse(const Audit& audit, Episode episode, ShedTotals& total
   }
   if (excess_mw <= sum_alternative_mw(run, episode, totals.shed_mw["makeup"])) {
     return "another event was simultaneous or still in flight";
-  }
-  if (episode.front().table != episode.back().table &&
-      run.faults.has_step({"close_by_hand"}, {first_time, episode.back().loss->time}) &&
-      excess_mw <= sum_reclosed_mw(run, episode)) {
-    return "an earlier version's shed had been closed by hand";
   }
   Excuse excuse = nullptr;
   for (const ExpectedShed& shed : episode) {

@@ -18,6 +18,10 @@ class ControllerProcess final : public Process {
 
   /// Null while the process is down.
   const Controller* get_controller() const { return controller_.get(); }
+  /// The process must be running.
+  std::shared_ptr<const ControllerView> take_view() {
+    return controller_->take_view(read_monotonic());
+  }
 
  private:
   void start_program(DiskContent disk) override;

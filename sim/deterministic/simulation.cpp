@@ -95,19 +95,28 @@ void record_tables(World& world) {
   }
 }
 
-void play_scenario(World& world) {
+void play_scenario(World& world, const RunOptions& options) {
   const std::size_t field_node_count = list_active_field_nodes(world.model).size();
   if (!wait_until(world, [&] { return world.armed_nodes.size() == field_node_count; })) {
     throw InputError("{}: the substations were not armed after {} s", world.scenario.path.string(),
                      start_timeout / 1s);
   }
   world.start_time = world.get_time();
+  for (const auto& change : options.monitor_only_changes) {
+    world.scheduler.schedule_after(change.first, [&world, is_on = change.second] {
+      get_controller_process(world, world.leader).submit_command(SetMonitorOnly{is_on});
+    });
+  }
   VirtualPlayer player(world);
   std::vector<std::string> failures = player.play_steps();
   const TimePoint end_time = world.get_time();
   json eventless_trips;
   if (read_back_history(world, player)) {
     eventless_trips = list_eventless_trips(world);
+    for (std::uint32_t index = 0;
+         options.inspect_controller && index < world.layout.controller_count; ++index) {
+      options.inspect_controller(*get_controller_process(world, index).take_view());
+    }
   } else {
     failures.emplace_back("no controller served its history after the final power loss");
   }
@@ -134,7 +143,7 @@ void play_scenario(World& world) {
 SimulatedRun simulate_scenario(const Scenario& scenario, const RunOptions& options) {
   World world(scenario, options.is_verbose);
   world.computation_thread_count = options.thread_count;
-  play_scenario(world);
+  play_scenario(world, options);
   SimulatedRun run{world.model, std::move(world.records), {}, world.get_time() - simulation_start};
   run.findings = audit::check_promises(
       audit::read_run_records(run.grid, [&](const std::string& kind, const RecordHandler& handle) {

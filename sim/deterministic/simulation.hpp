@@ -3,6 +3,10 @@
 #include "sim/audit/findings.hpp"
 #include "sim/scenario/scenario.hpp"
 
+namespace ras {
+struct ControllerView;
+}
+
 namespace ras::sim::deterministic {
 
 /// See docs/reference/records.md. A key is a file's name without ".jsonl", "run" or "tables".
@@ -20,6 +24,11 @@ struct RunOptions {
   bool is_verbose = false;
   /// For each computation of a controller. The run does not depend on it.
   std::size_t thread_count = 1;
+  /// By scenario time: the position to which an operator sets the monitor-only switch. The audit
+  /// reports each blocked trip as a missed one.
+  std::map<Duration, bool> monitor_only_changes;
+  /// Called for each controller, once the history is served after the final power loss.
+  std::function<void(const ControllerView&)> inspect_controller;
 };
 
 /// Plays the scenario on the whole scheme in virtual time, ends it with a power loss on every

@@ -9,10 +9,12 @@
 namespace ras::sim::deterministic {
 namespace {
 
-TablePointer provision_default(const GridModel& model, const Settings& settings) {
+TablePointer provision_default(const GridModel& model, const Settings& settings,
+                               bool is_monitor_only) {
   const ComputedTable computed = compute_default_table(model, settings);
   return std::make_shared<const StoredTable>(
-      make_provisioned_table(make_default_image(computed), encode_table_details(computed.details)));
+      make_provisioned_table(make_default_image(computed, {.is_monitor_only = is_monitor_only}),
+                             encode_table_details(computed.details)));
 }
 
 }  // namespace
@@ -26,7 +28,7 @@ World::World(const Scenario& played_scenario, bool prints_steps)
       plan(make_address_plan(model, scenario.controller_count)),
       layout(make_scheme_layout(model, scenario.controller_count)),
       initial_settings(make_initial_settings(scenario, model)),
-      provisioned_default(provision_default(model, initial_settings)),
+      provisioned_default(provision_default(model, initial_settings, scenario.is_monitor_only)),
       network(*this),
       plant(*this) {
   for (std::uint32_t index = 0; index < plan.get_node_count(); ++index) {

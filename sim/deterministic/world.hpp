@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "admin/provisioning/node_setup.hpp"
-#include "arming/settings.hpp"
+#include "arming/types/settings.hpp"
 #include "controller/state/committed_table.hpp"
 #include "sim/deterministic/plant.hpp"
 #include "sim/deterministic/process.hpp"

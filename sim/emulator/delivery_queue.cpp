@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "field/daemon/path_supervision.hpp"
+#include "scheme/protocol/frame.hpp"
 #include "sim/emulator/random_bits.hpp"
 
 namespace ras::sim {
@@ -15,13 +16,26 @@ LinkTime get_downlink_time(const Packet& packet, std::uint32_t destination) {
                                            packet.model->get_link_rate_mbit_s(destination));
 }
 
-/// The first instant from arrival on at which the node gets its probes. The nodes differ in phase.
+/// The fragments that have reached a node within this time are delivered together. It stays below
+/// the gaps after which a node asks for the rest: 20 ms in an answer, and 80 ms in a push.
+LinkTime get_fragment_batch_interval(const Packet& packet) {
+  constexpr LinkTime interval_per_node = 10us;
+  const bool is_pushed = packet.destination.kind != Destination::Kind::node;
+  return std::min<LinkTime>(packet.model->get_plan().get_node_count() * interval_per_node,
+                            is_pushed ? 30ms : 10ms);
+}
+
+/// The first instant after arrival at which the node gets a batch. The nodes differ in phase.
+LinkTime get_batch_time(std::uint32_t destination, LinkTime interval, LinkTime arrival) {
+  const LinkTime phase(mix_bits(destination) % static_cast<std::uint64_t>(interval.count()));
+  return arrival + interval - (arrival + phase) % interval;
+}
+
 LinkTime get_probe_delivery_time(const Packet& packet, std::uint32_t destination,
                                  LinkTime arrival) {
   // A path fails after 3.5 periods, so this delay changes no verdict.
-  const LinkTime interval = get_probe_period(packet.model->get_plan().detector_count) / 16;
-  const LinkTime phase(mix_bits(destination) % static_cast<std::uint64_t>(interval.count()));
-  return arrival + interval - (arrival + phase) % interval;
+  return get_batch_time(destination, get_probe_period(packet.model->get_plan().detector_count) / 16,
+                        arrival);
 }
 
 }  // namespace
@@ -118,7 +132,12 @@ bool DeliveryQueue::cross_downlink(Delivery& delivery) {
     counters_.link_queue_drops.add();
     return false;
   }
-  delivery.due = *departure;
+  // One send and one wake-up for each fragment would keep all cores of a host busy during a push.
+  const bool is_batched =
+      traffic_class_ == TrafficClass::control && is_table_fragment(packet.payload);
+  delivery.due = is_batched ? get_batch_time(delivery.destination,
+                                             get_fragment_batch_interval(packet), *departure)
+                            : *departure;
   delivery.has_crossed_link = true;
   return true;
 }

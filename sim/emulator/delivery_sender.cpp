@@ -63,13 +63,19 @@ void DeliverySender::send_deliveries(std::vector<Delivery>& deliveries) {
   // The datagrams point into joined_payloads_, so it must not grow while they are built.
   joined_payloads_.clear();
   joined_payloads_.reserve(total_size);
-  datagrams_.clear();
   for (std::span<const Delivery> rest = deliveries; !rest.empty();) {
+    const std::uint32_t destination = rest.front().destination;
     const std::size_t count = count_joinable(rest);
     datagrams_.push_back(join_deliveries(rest.first(count)));
     rest = rest.subspan(count);
+    // A node preempts this thread when the call returns. If one call woke many, a trip would wait
+    // behind all of them, since they share a core and a priority.
+    if (rest.empty() ||
+        (traffic_class_ == TrafficClass::control && rest.front().destination != destination)) {
+      counters_.overload_drops.add(datagrams_.size() - socket_.send(datagrams_));
+      datagrams_.clear();
+    }
   }
-  counters_.overload_drops.add(datagrams_.size() - socket_.send(datagrams_));
   counters_.delivered.add(deliveries.size());
   const LinkTime now = read_link_clock();
   for (const Delivery& delivery : deliveries) {

@@ -18,8 +18,10 @@ void BreakerPanel::handle_command(const ReceivedCommand& received) {
   SharedFeeder& feeder = shared_.get_feeders()[command.actuator.get_feeder()];
   const bool is_trip = command.action == BreakerAction::trip;
   const bool is_expired = received_at >= command.expires_at;
-  const bool can_move = is_trip ? feeder.is_closed && !feeder.is_jammed : !feeder.is_closed;
-  const HandledCommand handled{command, received_at, feeder.is_closed ? load_mw : 0,
+  // After a stall of this process, a queued command meets the position that it had at received_at.
+  const bool was_closed = feeder.is_closed && received_at >= feeder.closed_by_hand_at.load();
+  const bool can_move = is_trip ? was_closed && !feeder.is_jammed : !feeder.is_closed;
+  const HandledCommand handled{command, received_at, was_closed ? load_mw : 0,
                                is_test, is_expired,  can_move && !is_test && !is_expired};
   if (handled.has_operated) {
     feeder.moved_at = received_at;

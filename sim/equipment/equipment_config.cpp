@@ -1,10 +1,10 @@
 #include "sim/equipment/equipment_config.hpp"
 
-#include "admin/config/file_names.hpp"
 #include "admin/provisioning/deployment_directory.hpp"
 #include "base/codec.hpp"
 #include "base/errors.hpp"
 #include "base/files.hpp"
+#include "config/file_names.hpp"
 #include "net/goose/station_lan_file.hpp"
 
 namespace ras::sim {

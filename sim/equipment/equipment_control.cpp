@@ -65,6 +65,11 @@ void EquipmentControl::restore_elements() {
   // The grid must see a trip before it is undone.
   const TimePoint now = read_wall_clock();
   wait_for_grid_step();
+  for (std::uint32_t index = 0; index < shared_.get_units().size(); ++index) {
+    if (shared_.get_unit_opening_time(index) <= now) {
+      shared_.get_units()[index].returned_at = read_wall_clock();
+    }
+  }
   std::vector<ContingencyId> restored;
   for (ContingencyId contingency = 0; contingency < model_.contingencies.size(); ++contingency) {
     SharedElement& element = shared_.get_elements()[contingency];

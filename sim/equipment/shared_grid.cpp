@@ -141,4 +141,28 @@ void SharedGrid::locate_arrays() {
   });
 }
 
+// The relays of a monitored unit see its trip as they see any other loss.
+bool SharedGrid::schedule_unit_opening(std::uint32_t generator, TimePoint time) const {
+  SharedUnit& unit = units_[generator];
+  if (!unit.contingency) {
+    TimePoint expected = no_deadline;
+    return unit.opens_at.compare_exchange_strong(expected, time);
+  }
+  SharedElement& element = elements_[*unit.contingency];
+  if (element.trips_at.load() != no_deadline) {
+    return false;
+  }
+  ++element.trip_count;
+  element.mode = TripMode::both_ends;
+  element.run_down_time = Duration{};
+  element.trips_at = time;
+  site_signals_[unit.detector_site].notify_change();
+  return true;
+}
+
+TimePoint SharedGrid::get_unit_opening_time(std::uint32_t generator) const {
+  const SharedUnit& unit = units_[generator];
+  return unit.contingency ? elements_[*unit.contingency].trips_at : unit.opens_at;
+}
+
 }  // namespace ras::sim

@@ -46,8 +46,12 @@ struct SharedUnit {
   std::uint32_t detector_site = 0;
   /// Feeder process while it is no_deadline, and otherwise EquipmentControl.
   std::atomic<TimePoint> opens_at = no_deadline;
+  /// Feeder process: the time of the last opening that a substation of this host commanded.
+  std::atomic<TimePoint> commanded_opening_time{};
   /// EquipmentControl.
   std::atomic<bool> is_jammed = false;
+  /// EquipmentControl, before it returns the unit to service.
+  std::atomic<TimePoint> returned_at{};
 };
 
 /// A monitored element: the members of ElementCondition, written by EquipmentControl. A feeder
@@ -137,6 +141,11 @@ class SharedGrid {
   std::span<SharedSubstation> get_substations() const { return substations_; }
   /// One for each detector site, notified when one of its elements changes.
   std::span<ChangeSignal> get_site_signals() const { return site_signals_; }
+
+  /// Returns false if the unit is open, or is about to open.
+  bool schedule_unit_opening(std::uint32_t generator, TimePoint time) const;
+  /// no_deadline for a unit that is in service.
+  TimePoint get_unit_opening_time(std::uint32_t generator) const;
 
  private:
   /// Calls visit(span, element count) for each array, in memory order.

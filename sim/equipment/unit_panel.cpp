@@ -14,18 +14,21 @@ void UnitPanel::handle_command(const ReceivedCommand& received) {
   const std::uint32_t index = get_generator_index(unit);
   SharedUnit& state = shared_.get_units()[index];
   const SharedPoint& point = shared_.get_point({PointKind::generator, index});
+  // As in BreakerPanel::handle_command.
+  const bool was_closed = point.is_closed && received_at >= state.returned_at.load();
   HandledUnitCommand handled{.substation = substation_,
                              .command = command,
                              .received_at = received_at,
                              .moved_at = received_at + state.response_time,
-                             .output_mw = point.is_closed ? point.value.load() : 0,
+                             .output_mw = was_closed ? point.value.load() : 0,
                              .is_test = is_test,
                              .is_expired = received_at >= command.expires_at};
   handled.has_operated = command.action == BreakerAction::trip && !is_test && !handled.is_expired &&
-                         point.is_closed && !state.is_jammed &&
-                         schedule_opening(state, handled.moved_at);
+                         was_closed && !state.is_jammed &&
+                         shared_.schedule_unit_opening(index, handled.moved_at);
   if (handled.has_operated) {
     opening_times_[unit] = handled.moved_at;
+    state.commanded_opening_time = handled.moved_at;
   }
   handled_.push_back(handled);
 }
@@ -36,10 +39,7 @@ bool UnitPanel::is_open_by_command(UnitId unit, TimePoint now) const {
     return false;
   }
   // A restoration resets the time.
-  const SharedUnit& state = shared_.get_units()[get_generator_index(unit)];
-  return opening->second ==
-         (state.contingency ? shared_.get_elements()[*state.contingency].trips_at : state.opens_at)
-             .load();
+  return opening->second == shared_.get_unit_opening_time(get_generator_index(unit));
 }
 
 TimePoint UnitPanel::find_next_opening(TimePoint time) const {
@@ -48,24 +48,6 @@ TimePoint UnitPanel::find_next_opening(TimePoint time) const {
     next = opens_at > time ? std::min(next, opens_at) : next;
   }
   return next;
-}
-
-// The relays of a monitored unit see its trip as they see any other loss.
-bool UnitPanel::schedule_opening(SharedUnit& unit, TimePoint time) {
-  if (!unit.contingency) {
-    TimePoint expected = no_deadline;
-    return unit.opens_at.compare_exchange_strong(expected, time);
-  }
-  SharedElement& element = shared_.get_elements()[*unit.contingency];
-  if (element.trips_at.load() != no_deadline) {
-    return false;
-  }
-  ++element.trip_count;
-  element.mode = TripMode::both_ends;
-  element.run_down_time = Duration{};
-  element.trips_at = time;
-  shared_.get_site_signals()[unit.detector_site].notify_change();
-  return true;
 }
 
 // Few substations ever command a unit, so the file is not kept open.

@@ -24,7 +24,6 @@ class UnitPanel {
 
  private:
   /// Returns false if the unit is open or is about to open.
-  bool schedule_opening(SharedUnit& unit, TimePoint time);
 
   const SharedGrid& shared_;
   SubstationId substation_;

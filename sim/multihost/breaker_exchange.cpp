@@ -12,7 +12,15 @@ namespace {
 
 constexpr Duration poll_interval = 10ms;
 constexpr Duration repeat_interval = 250ms;
-constexpr std::uint32_t exchange_format_version = 1;
+constexpr std::uint32_t exchange_format_version = 2;
+
+struct UnitOpening {
+  std::uint32_t generator = 0;
+  TimePoint time{};
+
+  bool operator==(const UnitOpening&) const = default;
+  RAS_FIELDS(generator, time)
+};
 
 struct Positions {
   std::uint32_t format_version = exchange_format_version;
@@ -22,9 +30,22 @@ struct Positions {
   TimePoint moved_at{};
   /// For the host's feeders, in order.
   std::vector<bool> is_closed;
+  /// The units that the host's substations have tripped, and that no step has restored.
+  std::vector<UnitOpening> unit_openings;
 
-  RAS_FIELDS(format_version, host, sent_at, moved_at, is_closed)
+  RAS_FIELDS(format_version, host, sent_at, moved_at, is_closed, unit_openings)
 };
+
+std::vector<UnitOpening> list_commanded_openings(const SharedGrid& shared) {
+  std::vector<UnitOpening> openings;
+  for (std::uint32_t generator = 0; generator < shared.get_units().size(); ++generator) {
+    const TimePoint time = shared.get_units()[generator].commanded_opening_time;
+    if (time == shared.get_unit_opening_time(generator)) {
+      openings.push_back({generator, time});
+    }
+  }
+  return openings;
+}
 
 }  // namespace
 
@@ -35,6 +56,7 @@ BreakerExchange::BreakerExchange(const GridModel& grid, const EmulatorConfig& co
       feeders_(hosts_.endpoints.size()),
       sent_times_(hosts_.endpoints.size()),
       shared_(shared_memory_path),
+      unit_opening_times_(shared_.get_units().size()),
       socket_(get_endpoint(hosts_.own_host), {.receive_buffer_bytes = 4 << 20}) {
   for (FeederId feeder = 0; feeder < grid.feeders.size(); ++feeder) {
     const NodeId substation{Role::substation, grid.get_feeder_substation(feeder)};
@@ -52,7 +74,7 @@ Endpoint BreakerExchange::get_endpoint(std::uint32_t host) const {
 void BreakerExchange::run(const std::stop_token& stop) {
   request_realtime_priority(grid_priority);
   ReceiveBatch batch(64, max_udp_payload_size);
-  std::vector<bool> sent_positions;
+  Positions sent;
   for (TimePoint repeat_at; !stop.stop_requested(); std::this_thread::sleep_for(poll_interval)) {
     Positions positions{.host = hosts_.own_host, .sent_at = read_wall_clock()};
     for (const FeederId feeder : feeders_[hosts_.own_host]) {
@@ -60,10 +82,11 @@ void BreakerExchange::run(const std::stop_token& stop) {
       positions.moved_at =
           std::max(positions.moved_at, shared_.get_feeders()[feeder].moved_at.load());
     }
-    if (positions.is_closed != sent_positions ||
-        (!sent_positions.empty() && positions.sent_at >= repeat_at)) {
+    positions.unit_openings = list_commanded_openings(shared_);
+    if (positions.is_closed != sent.is_closed || positions.unit_openings != sent.unit_openings ||
+        (!is_relay_ && positions.sent_at >= repeat_at)) {
       send_to_other_hosts(encode(positions));
-      sent_positions = std::move(positions.is_closed);
+      sent = std::move(positions);
       repeat_at = read_wall_clock() + repeat_interval;
     }
     for (const Datagram& datagram : socket_.receive(batch)) {
@@ -97,6 +120,13 @@ void BreakerExchange::apply_positions(ByteView datagram) {
     if (feeder.is_closed != positions->is_closed[index]) {
       feeder.moved_at = std::min(positions->moved_at, read_wall_clock());
       feeder.is_closed = positions->is_closed[index];
+    }
+  }
+  // Each opening is applied once, because this replica may have restored the unit already.
+  for (const auto& [generator, time] : positions->unit_openings) {
+    if (generator < unit_opening_times_.size() && time > unit_opening_times_[generator]) {
+      unit_opening_times_[generator] = time;
+      shared_.schedule_unit_opening(generator, time);
     }
   }
 }

@@ -9,8 +9,9 @@
 namespace ras::sim {
 
 /// Keeps the hosts' replicas of the grid alike. Loads and element trips follow from the scenario,
-/// so only breaker positions are sent: each host's own, on a change and periodically. A host
-/// without nodes relays them, so that the physics outlasts a partition that leaves that host out.
+/// so only the positions of feeders and units are sent: each host's own, on a change and
+/// periodically. A host without nodes relays them, so that the physics outlasts a partition that
+/// leaves that host out.
 class BreakerExchange {
  public:
   BreakerExchange(const GridModel& grid, const EmulatorConfig& config,
@@ -29,6 +30,8 @@ class BreakerExchange {
   /// When each host sent the positions that were last applied.
   std::vector<TimePoint> sent_times_;
   SharedGrid shared_;
+  /// For each generator, the last opening that another host has sent.
+  std::vector<TimePoint> unit_opening_times_;
   UdpSocket socket_;
   std::jthread thread_;
 };

@@ -5,47 +5,17 @@
 #include "base/files.hpp"
 #include "grid/grid_file.hpp"
 #include "sim/audit/json_records.hpp"
+#include "sim/report/html_markup.hpp"
 #include "sim/report/svg_chart.hpp"
 
 namespace ras::sim {
 namespace {
 
 using nlohmann::json;
-using Row = std::vector<std::string>;
 using Style = ChartSeries::Style;
 
 constexpr std::size_t max_listed_violation_count = 50;
 constexpr std::size_t max_listed_element_count = 6;
-
-constexpr const char* style_sheet = R"(
-body { font: 14px/1.45 system-ui, sans-serif; color: #1d2329; max-width: 1160px; margin: 24px auto;
-       padding: 0 16px; }
-h1 { font-size: 22px; margin-bottom: 2px; }
-h2 { font-size: 16px; margin: 28px 0 8px; }
-table { border-collapse: collapse; font-variant-numeric: tabular-nums; }
-th, td { padding: 3px 22px 3px 0; text-align: left; vertical-align: top;
-         border-bottom: 1px solid #e1e4e8; }
-.abnormal { color: #b3261e; font-weight: 600; }
-.charts { display: grid; grid-template-columns: repeat(auto-fill, minmax(min(480px, 100%), 1fr));
-          gap: 12px 24px; }
-figure { margin: 0; break-inside: avoid; }
-figcaption { font-weight: 600; }
-svg text { font-size: 11px; fill: #4b555f; }
-.grid { stroke: #e1e4e8; }
-.limit { stroke: #b3261e; stroke-dasharray: 5 3; }
-.primary { fill: #23527c; }
-.secondary { fill: #c3cad1; }
-polyline { fill: none; stroke: #23527c; stroke-width: 1.5; }
-)";
-
-std::string escape_html(std::string_view text) {
-  std::string escaped;
-  for (const char character : text) {
-    const bool is_special = std::string_view("<>&\"'").find(character) != std::string_view::npos;
-    escaped += is_special ? fmt::format("&#{};", int{character}) : std::string{character};
-  }
-  return escaped;
-}
 
 /// The member as escaped text; empty if it is absent.
 std::string format_member(const json& object, const char* key, int decimal_count = 1) {
@@ -61,20 +31,11 @@ std::string highlight(const std::string& markup, bool is_abnormal) {
   return is_abnormal ? fmt::format(R"(<span class="abnormal">{}</span>)", markup) : markup;
 }
 
-std::string render_table(std::string_view title, const Row& header, const std::vector<Row>& rows) {
-  std::string markup =
-      fmt::format("<h2>{}</h2><table><tr><th>{}", title, fmt::join(header, "<th>"));
-  for (const Row& row : rows) {
-    markup += fmt::format("\n<tr><td>{}", fmt::join(row, "<td>"));
-  }
-  return rows.empty() ? "" : markup + "</table>\n";
-}
-
 std::string render_outcome(const json& outcome) {
   const auto format_count = [&](const std::string& key) {
     return highlight(format_member(outcome, key.c_str()), outcome.at(key) != 0);
   };
-  std::vector<Row> limits;
+  std::vector<HtmlRow> limits;
   for (const auto& [title, kind, extreme, unit] :
        {std::array{"under the first stage", "underfrequency", "min_frequency_hz", " Hz"},
         {"over the upper limit", "overfrequency", "max_frequency_hz", " Hz"},
@@ -84,7 +45,7 @@ std::string render_outcome(const json& outcome) {
          format_count(fmt::format("{}_excursions", kind)),
          outcome.at(extreme).is_null() ? "" : format_member(outcome, extreme, 2) + unit});
   }
-  std::vector<Row> causes{{"all", format_member(outcome, "shed_mw")}};
+  std::vector<HtmlRow> causes{{"all", format_member(outcome, "shed_mw")}};
   const json& shed_mw = outcome.at("shed_mw_by_cause");
   for (const auto& [cause, load_mw] : shed_mw.items()) {
     causes.push_back({escape_html(cause), format_member(shed_mw, cause.c_str())});
@@ -97,8 +58,8 @@ std::string render_outcome(const json& outcome) {
 }
 
 std::string render_promises(const json& summary) {
-  std::vector<Row> promises;
-  std::vector<Row> violations;
+  std::vector<HtmlRow> promises;
+  std::vector<HtmlRow> violations;
   for (const auto& [name, result] : summary.at("promises").items()) {
     std::string exceptions;
     for (const auto& [reason, count] : result.at("exceptions").items()) {
@@ -123,12 +84,12 @@ std::string render_promises(const json& summary) {
 }
 
 std::string render_latencies(const json& summary) {
-  std::vector<Row> rows;
+  std::vector<HtmlRow> rows;
   for (const auto& [key, label] : {std::pair{"trip_latency_ms", "each trip"},
                                    {"event_latency_ms", "each event's last trip"},
                                    {"event_overhead_ms", "the same, less the network's delay"},
                                    {"report_latency_ms", "each first report"}}) {
-    Row& row = rows.emplace_back(Row{label});
+    HtmlRow& row = rows.emplace_back(HtmlRow{label});
     for (const char* statistic : {"count", "p50", "p99", "p999", "max"}) {
       row.push_back(format_member(summary.at(key), statistic, 2));
     }
@@ -138,7 +99,7 @@ std::string render_latencies(const json& summary) {
 }
 
 std::string render_events(const json& summary) {
-  std::vector<Row> rows;
+  std::vector<HtmlRow> rows;
   for (const json& event : summary.at("events")) {
     rows.push_back(
         {format_member(event, "time_s", 3), format_member(event, "event_id"),
@@ -154,7 +115,7 @@ std::string render_events(const json& summary) {
 }
 
 std::string render_physics(const std::filesystem::path& directory) {
-  std::vector<Row> rows;
+  std::vector<HtmlRow> rows;
   read_json_lines(directory / "physics.jsonl", [&](const json& record) {
     const auto ids = record.at("event_ids").get<std::vector<std::string>>();
     rows.push_back({escape_html(fmt::format("{}", fmt::join(ids, ", "))),
@@ -174,7 +135,7 @@ double get_scenario_time_s(const json& record, TimePoint start) {
 }
 
 std::string render_steps(const std::filesystem::path& directory, TimePoint start) {
-  std::vector<Row> rows;
+  std::vector<HtmlRow> rows;
   read_json_lines(directory / "steps.jsonl", [&](const json& step) {
     std::string keys;
     for (const auto& [key, value] : step.items()) {
@@ -248,15 +209,14 @@ std::filesystem::path write_html_report(const std::filesystem::path& directory) 
   read_json_file(directory / "summary.json", [&](const json& content) { summary = content; });
   const std::string verdict = format_member(summary, "verdict");
   const std::string scenario = format_member(summary, "scenario");
-  std::string page = fmt::format(
-      R"(<!DOCTYPE html><html lang="en"><meta charset="utf-8">)"
-      R"(<meta name="viewport" content="width=device-width"><title>{0}</title><style>{1}</style>)"
-      "<h1>{0}: {2}</h1><p>Seed {3}, {4} events, {5} processes, {6} telemetry datagrams/s at the "
-      "slowest controller.</p>\n",
-      scenario, style_sheet, highlight(verdict, verdict != "passed"),
-      format_member(summary, "seed"), summary.at("events").size(),
-      format_member(summary, "process_count"),
-      format_member(summary, "telemetry_received_per_s", 0));
+  std::string page =
+      start_page(scenario) +
+      fmt::format(
+          "<h1>{}: {}</h1><p>Seed {}, {} events, {} processes, {} telemetry datagrams/s at the "
+          "slowest controller.</p>\n",
+          scenario, highlight(verdict, verdict != "passed"), format_member(summary, "seed"),
+          summary.at("events").size(), format_member(summary, "process_count"),
+          format_member(summary, "telemetry_received_per_s", 0));
   page +=
       render_outcome(summary.at("outcome")) + render_promises(summary) + render_latencies(summary);
   page +=

@@ -150,7 +150,8 @@ std::string render_chart(const Chart& chart) {
   }
   return fmt::format(
       R"(<figure><figcaption>{0}</figcaption><svg role="img" aria-label="{0}" viewBox="0 0 {1} {2}">{3}{4}</svg></figure>)",
-      chart.title, width_px, height_px, body, draw_limit(chart.limit, x, y));
+      chart.title, width_px, height_px, body,
+      chart.limit.label.empty() ? "" : draw_limit(chart.limit, x, y));
 }
 
 }  // namespace ras::sim

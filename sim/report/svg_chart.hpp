@@ -20,7 +20,7 @@ struct ChartSeries {
   bool is_secondary = false;
 };
 
-/// A labelled line at one value of an axis.
+/// A labelled line at one value of an axis. Without a label, it only extends the axis.
 struct ChartLimit {
   double value = 0;
   std::string label;
@@ -37,7 +37,7 @@ struct Chart {
   std::vector<ChartPoint> extent;
 };
 
-/// An HTML figure with an inline SVG, styled by the classes in html_report.cpp.
+/// An HTML figure with an inline SVG, styled by the classes in html_markup.cpp.
 std::string render_chart(const Chart& chart);
 
 }  // namespace ras::sim

@@ -1,10 +1,10 @@
 #include "sim/runner/deployment.hpp"
 
-#include "admin/config/file_names.hpp"
 #include "admin/provisioning/deployment_directory.hpp"
 #include "admin/provisioning/deployment_users.hpp"
 #include "base/errors.hpp"
 #include "base/files.hpp"
+#include "config/file_names.hpp"
 #include "grid/grid_file.hpp"
 #include "grid/import/case_import.hpp"
 #include "grid/measurement_points.hpp"
@@ -142,7 +142,8 @@ Deployment::Deployment(const Scenario& scenario, const GridModel& grid,
 DeploymentPlan Deployment::make_deployment_plan() const {
   const auto unicast_rate = scenario_.find_unicast_rate_mbit_s();
   const auto substation_points = list_substation_points(grid_);
-  DeploymentPlan deployment{.timing = scenario_.timing};
+  DeploymentPlan deployment{.timing = scenario_.timing,
+                            .output_switch = {.is_monitor_only = scenario_.is_monitor_only}};
   for (std::uint32_t number = 0; number < get_plan().get_node_count(); ++number) {
     const NodeId node = get_plan().get_node(number);
     if (is_retired(grid_, node)) {

@@ -3,6 +3,7 @@
 #include "sim/runner/console_output.hpp"
 #include "sim/runner/control_socket.hpp"
 #include "sim/runner/step_player.hpp"
+#include "sim/scenario/commissioned_scheme.hpp"
 #include "sim/scenario/step_parser.hpp"
 
 namespace ras::sim {
@@ -122,6 +123,8 @@ std::string format_assignment(const std::string& assignment) {
 void run_interactively(Scenario scenario, const std::filesystem::path& output_directory) {
   scenario.steps.clear();
   scenario.is_interactive = true;
+  // A scripted run is audited, and so always operates its breakers.
+  scenario.is_monitor_only = scenario.scheme && scenario.scheme->is_monitor_only;
   const GridModel grid = build_grid(scenario);
   const OutputDirectory output(output_directory);
   const Deployment deployment(scenario, grid, output);

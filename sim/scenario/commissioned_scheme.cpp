@@ -3,16 +3,17 @@
 #include <algorithm>
 #include <utility>
 
-#include "admin/config/file_names.hpp"
-#include "admin/config/scheme_file.hpp"
 #include "admin/provisioning/deployment_directory.hpp"
-#include "arming/deployed_model.hpp"
-#include "arming/exemptions.hpp"
-#include "arming/model_conversion.hpp"
+#include "arming/estimation/model_conversion.hpp"
+#include "arming/types/deployed_model.hpp"
+#include "arming/types/exemptions.hpp"
 #include "base/errors.hpp"
 #include "base/files.hpp"
+#include "config/file_names.hpp"
+#include "config/scheme_file.hpp"
 #include "grid/change/model_merge.hpp"
 #include "grid/grid_file.hpp"
+#include "scheme/protocol/table_fragments.hpp"
 #include "sim/scenario/scenario.hpp"
 
 namespace ras::sim {
@@ -27,6 +28,9 @@ void read_deployment(const std::filesystem::path& deployment, CommissionedScheme
   const SchemeLayout layout = load_scheme_file(directory / file_names::scheme).layout;
   scheme.controller_count = layout.controller_count;
   scheme.timing = layout.timing;
+  const auto local_default =
+      decode_table_image(as_byte_view(read_file(directory / file_names::default_table)));
+  scheme.is_monitor_only = local_default && local_default->header.output_switch.is_monitor_only;
   if (std::filesystem::exists(directory / file_names::deployed_model)) {
     DeployedModel model = load_deployed_model(directory / file_names::deployed_model);
     scheme.grid = std::move(model.grid);

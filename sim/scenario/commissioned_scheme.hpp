@@ -5,7 +5,7 @@
 
 #include <filesystem>
 
-#include "arming/settings.hpp"
+#include "arming/types/settings.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras::sim {
@@ -16,6 +16,7 @@ struct CommissionedScheme {
   /// Both are absent for a grid file.
   std::optional<std::uint32_t> controller_count;
   std::optional<timing::Settings> timing;
+  bool is_monitor_only = false;
   /// What the test bed changes, for the operator.
   std::vector<std::string> notes;
   /// What was read, which a run must not overwrite.

@@ -1,9 +1,9 @@
 #include "sim/scenario/scenario.hpp"
 
-#include "admin/config/scheme_file.hpp"
-#include "admin/config/timing_keys.hpp"
 #include "base/csv/csv_table.hpp"
 #include "base/time_units.hpp"
+#include "config/scheme_file.hpp"
+#include "config/timing_keys.hpp"
 #include "sim/scenario/commissioned_scheme.hpp"
 #include "sim/scenario/step_parser.hpp"
 

@@ -47,6 +47,8 @@ struct Scenario {
 
   /// Set if further steps, of any kind, may arrive while the cluster runs.
   bool is_interactive = false;
+  /// Whether the nodes are provisioned with every output blocked.
+  bool is_monitor_only = false;
 
   /// False if the network lacks multicast at any time: nodes cannot change mode while they run.
   bool has_multicast_throughout() const;

@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "admin/config/data_directory.hpp"
+#include "config/data_directory.hpp"
 #include "controller/api/api_server.hpp"
 #include "controller/daemon/controller_daemon.hpp"
 #include "controller/daemon/first_model.hpp"

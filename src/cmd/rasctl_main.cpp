@@ -48,10 +48,11 @@ ExitStatus run_rasctl(int argument_count, char** arguments) {
   app.fallthrough();
   add_global_options(app, session.options);
   for (const auto add_commands :
-       {add_status_commands, add_unit_commands, add_table_commands, add_settings_commands,
-        add_model_commands, add_register_commands, add_action_commands, add_breaker_commands,
-        add_relief_commands, add_event_commands, add_init_commands, add_user_commands,
-        add_key_commands, add_upgrade_commands}) {
+       {add_status_commands, add_measurement_commands, add_unit_commands, add_table_commands,
+        add_settings_commands, add_model_commands, add_register_commands, add_action_commands,
+        add_breaker_commands, add_relief_commands, add_event_commands, add_incident_commands,
+        add_init_commands, add_user_commands, add_key_commands, add_upgrade_commands,
+        add_monitor_only_commands}) {
     add_commands(app, session);
   }
   add_value_checks(app);

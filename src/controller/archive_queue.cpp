@@ -3,12 +3,10 @@
 #include <ranges>
 #include <utility>
 
+#include "controller/controller_parameters.hpp"
+
 namespace ras {
-namespace {
-
-constexpr Duration retry_interval = 2s;
-
-}  // namespace
+namespace {}  // namespace
 
 std::optional<ArchiveRequest> ArchiveQueue::take_request(const History& history,
                                                          Duration monotonic) {
@@ -20,7 +18,8 @@ std::optional<ArchiveRequest> ArchiveQueue::take_request(const History& history,
 }
 
 void ArchiveQueue::handle_result(bool is_durable, Duration monotonic) {
-  retry_at_ = is_durable ? std::nullopt : std::optional(monotonic + retry_interval);
+  retry_at_ = is_durable ? std::nullopt
+                         : std::optional(monotonic + ControllerParameters::archive_retry_interval);
   for (const std::uint64_t index : std::exchange(requested_indices_, {})) {
     if (is_durable) {
       batches_.erase(index);

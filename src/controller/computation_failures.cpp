@@ -1,6 +1,7 @@
 #include "controller/computation_failures.hpp"
 
 #include "controller/alarms/alarm_conditions.hpp"
+#include "controller/controller_parameters.hpp"
 
 namespace ras {
 namespace {
@@ -9,8 +10,6 @@ namespace {
 constexpr std::array<std::string_view, 8> kind_names = {
     "table",        "local_default", "ac_check",    "makeup",
     "entry_review", "import_limit",  "unit_search", "triple_search"};
-/// Ends the alarm of a kind that does not run again.
-constexpr Duration alarm_timeout = 5min;
 
 }  // namespace
 
@@ -30,7 +29,8 @@ void catch_computation_errors(Computation& computation) {
 
 void ComputationFailures::record_result(const ComputationResult& result, Duration monotonic) {
   if (result.error) {
-    failures_[result.kind] = {*result.error, monotonic + alarm_timeout};
+    failures_[result.kind] = {*result.error,
+                              monotonic + ControllerParameters::computation_alarm_timeout};
   } else {
     failures_.erase(result.kind);
   }

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "controller/computation.hpp"
+#include "controller/types/computation.hpp"
 
 namespace ras {
 

@@ -106,7 +106,7 @@ bool may_send(const GridModel& model, const GridModel& sender_model, NodeId send
          std::ranges::all_of(confirmation.trips, [&](const TripRecord& trip) {
            return (trip.actuator.is_feeder() || (trip.actuator.is_unit() && trip.event)) &&
                   owns_point(model, sender, get_point(trip.actuator)) &&
-                  trip.cause <= TripCause::relief && trip.outcome <= TripOutcome::breaker_failed &&
+                  trip.cause <= TripCause::relief && trip.outcome <= TripOutcome::blocked &&
                   std::isfinite(trip.load_mw) && trip.earlier_position <= EarlierPosition::open &&
                   trip.evidence <= TripEvidence::pickup;
          });

@@ -70,6 +70,12 @@ void ConfirmationQueue::add_statement(Statement statement, TimePoint send_at) {
   send_count_ = send_count;
 }
 
+bool ConfirmationQueue::has_trip(PointId point) const {
+  return std::ranges::any_of(items_, [&](const Item& item) {
+    return item.trip && get_point(item.trip->actuator) == point;
+  });
+}
+
 void ConfirmationQueue::erase_statements() {
   revision_ += std::erase_if(items_, [](const Item& item) { return item.statement.has_value(); });
 }

@@ -37,6 +37,8 @@ class ConfirmationQueue {
   /// Call after the node's time has stepped by more than max_dating_error.
   void shift_times(Duration step);
 
+  /// Whether a trip of the point's actuator is not acknowledged.
+  bool has_trip(PointId point) const;
   const std::vector<Item>& get_items() const { return items_; }
   /// Increases whenever the items change.
   std::uint64_t get_revision() const { return revision_; }

@@ -2,15 +2,11 @@
 
 #include <algorithm>
 
+#include "field/field_node_parameters.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
 namespace {
-
-/// Outlasts the deadlines of three events within 20 ms on the longest path.
-constexpr Duration min_deferral = 40ms;
-/// Nodes add up to this much by their index, so that the deferred work is no burst of its own.
-constexpr Duration deferral_spread = 100ms;
 
 constexpr std::size_t max_notice_count = 128;
 constexpr std::size_t max_record_count = 32;
@@ -42,7 +38,8 @@ bool DeferralState::try_add(FieldNode& node, const EventNotice& notice, Duration
     return false;
   }
   if (notice_count_++ == 0) {
-    deadline_ = monotonic + min_deferral + 1ms * node.get_id().index % deferral_spread;
+    deadline_ = monotonic + FieldNodeParameters::min_deferral +
+                1ms * node.get_id().index % FieldNodeParameters::deferral_spread;
   }
   return true;
 }

@@ -4,29 +4,19 @@
 #include <functional>
 #include <utility>
 
+#include "field/field_node_parameters.hpp"
 #include "scheme/protocol/event_time.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
 namespace {
 
-/// A sample that is stamped within this time of the wall clock is taken to be on that clock.
-constexpr Duration max_wall_sample_age = 2s;
-constexpr Duration heartbeat_interval = 1s;
-/// Until the controllers have confirmed the time, a request is repeated at this interval.
-constexpr Duration first_heartbeat_interval = 250ms;
 constexpr std::uint32_t heartbeats_per_time_request = 8;
-constexpr Duration first_table_timeout = 2s;
-/// A controller or a detector that is in reach has answered a time request by then.
-constexpr Duration substation_time_search_delay = 400ms;
 constexpr std::uint32_t substation_time_request_count = 4;
 /// Prime, so that one round of time requests spans the zones and the rounds reach every substation.
 constexpr std::uint64_t substation_stride = 104'729;
 /// Keeps a Telemetry message within one datagram.
 constexpr std::size_t max_samples_per_message = 36;
-/// Every retained table of rated size fits. A larger grid's older ones stay compressed.
-constexpr std::size_t max_substation_content_size = 2 << 20;
-constexpr std::size_t max_detector_content_size = 6 << 20;
 /// Bounds the log while no table arrives.
 constexpr std::size_t max_event_count = 2048;
 
@@ -39,7 +29,8 @@ FieldNode::FieldNode(NodeId self, SchemeLayout layout, std::optional<ZoneId> zon
       clock_(self.role, layout_.controller_count, clocks),
       table_receiver_(self, layout_.controller_count, layout_.detector_count, zone, clocks.wall),
       zone_(zone),
-      first_table_deadline_(clocks.monotonic + timing::scale_to_network(first_table_timeout)),
+      first_table_deadline_(clocks.monotonic +
+                            timing::scale_to_network(FieldNodeParameters::first_table_timeout)),
       heartbeat_at_(clocks.wall),
       status_change_at_(clocks.wall),
       heartbeat_count_(self.index),
@@ -72,7 +63,8 @@ void FieldNode::handle_message(const ReceivedMessage& received, Duration monoton
     // A controller on an empty or old disk must know the version before it numbers its first one.
     if (const CachedTable* const newest = tables_.find_newest();
         newest != nullptr && newest->id.version > heartbeat->newest_table.version &&
-        heartbeat_at_ <= now + heartbeat_interval - first_heartbeat_interval) {
+        heartbeat_at_ <= now + FieldNodeParameters::heartbeat_interval -
+                             FieldNodeParameters::first_heartbeat_interval) {
       heartbeat_at_ = now;
     }
   } else if (const auto* const acknowledgement = std::get_if<Acknowledgement>(&message)) {
@@ -199,9 +191,6 @@ void FieldNode::handle_fragment(const TableFragment& fragment, TimePoint now) {
   if (!fragments) {
     return;
   }
-  // Before the decoding, which then reuses that memory.
-  tables_.release_contents(zone_ ? max_substation_content_size : max_detector_content_size,
-                           events_.get_events(), now);
   const auto zone = zone_ ? std::optional<ZoneId>(fragments->back().section - 1) : std::nullopt;
   TableDecoding decoding{std::make_shared<const std::vector<TableFragment>>(std::move(*fragments)),
                          zone};
@@ -251,7 +240,7 @@ void FieldNode::handle_time_reply(NodeId sender, const TimeReply& reply, Duratio
   const Duration step = clock_.handle_reply(sender, reply, monotonic);
   const TimePoint now = get_time(monotonic);
   if (step != 0us || clock_.is_checked() != was_checked) {
-    heartbeat_at_ = now + first_heartbeat_interval;
+    heartbeat_at_ = now + FieldNodeParameters::first_heartbeat_interval;
     tables_.limit_receipt_times(now);
     events_.erase_events(
         [&](const EventRecord& event) { return clock_.is_in_future(event.detected_at, now); });
@@ -275,10 +264,11 @@ void FieldNode::handle_samples(std::span<const PointSample> samples, Duration ag
   const TimePoint now = get_time(monotonic);
   // The scheme's time does not follow a step of the wall clocks, but the station's devices do.
   std::vector<PointSample> converted;
-  if (std::chrono::abs(wall_lag_) > 2 * max_wall_sample_age) {
+  if (std::chrono::abs(wall_lag_) > 2 * FieldNodeParameters::max_wall_sample_age) {
     converted.assign(samples.begin(), samples.end());
     for (PointSample& sample : converted) {
-      if (std::chrono::abs(sample.measured_at + wall_lag_ - now) < max_wall_sample_age) {
+      if (std::chrono::abs(sample.measured_at + wall_lag_ - now) <
+          FieldNodeParameters::max_wall_sample_age) {
         sample.measured_at += std::chrono::round<std::chrono::milliseconds>(wall_lag_);
       }
     }
@@ -311,7 +301,8 @@ void FieldNode::handle_timer(const ClockReading& clocks) {
 // A detector reports nothing without the time, so any substation that would hear it can give it.
 void FieldNode::request_substation_times(TimePoint now) {
   if (self_.role != Role::detector || clock_.is_checked() ||
-      now < clock_.get_start_time() + timing::scale_to_network(substation_time_search_delay)) {
+      now < clock_.get_start_time() +
+                timing::scale_to_network(FieldNodeParameters::substation_time_search_delay)) {
     return;
   }
   const TableRequest request{.sent_at = now, .time_request = clock_.get_monotonic(now)};
@@ -352,6 +343,15 @@ Duration FieldNode::get_deadline() const {
   return clock_.get_monotonic(
       std::min({heartbeat_at_, status_change_at_, table_receiver_.get_deadline(),
                 confirmations_.get_deadline(), get_role_deadline()}));
+}
+
+void FieldNode::assign_write_slot(FileState& file) const {
+  if (layout_.substation_count != UINT32_MAX) {
+    file.assign_slot(
+        self_.index,
+        self_.role == Role::detector ? layout_.detector_count : layout_.substation_count,
+        layout_.detector_count + layout_.substation_count);
+  }
 }
 
 bool FieldNode::is_degraded(TimePoint time) const {
@@ -454,15 +454,18 @@ void FieldNode::send_heartbeat(TimePoint now) {
   // heartbeat that follows another closely does not: each request has ten replies.
   const Duration monotonic = clock_.get_monotonic(now);
   if (++heartbeat_count_ % heartbeats_per_time_request == 0 ||
-      (self_.role == Role::detector && monotonic >= time_requested_at_ + heartbeat_interval / 2) ||
-      uptime < 2 * first_table_timeout || std::exchange(is_time_request_due_, false) ||
-      !clock_.is_confirmed() || clock_.is_suspect()) {
+      (self_.role == Role::detector &&
+       monotonic >= time_requested_at_ + FieldNodeParameters::heartbeat_interval / 2) ||
+      uptime < 2 * FieldNodeParameters::first_table_timeout ||
+      std::exchange(is_time_request_due_, false) || !clock_.is_confirmed() || clock_.is_suspect()) {
     heartbeat.time_request = time_requested_at_ = monotonic;
   }
   complete_heartbeat(heartbeat);
   actions_.messages.push_back({Destination::to_controllers(), heartbeat});
-  const bool is_starting = !clock_.is_confirmed() && uptime < first_table_timeout;
-  heartbeat_at_ = now + (is_starting ? first_heartbeat_interval : heartbeat_interval);
+  const bool is_starting =
+      !clock_.is_confirmed() && uptime < FieldNodeParameters::first_table_timeout;
+  heartbeat_at_ = now + (is_starting ? FieldNodeParameters::first_heartbeat_interval
+                                     : FieldNodeParameters::heartbeat_interval);
 }
 
 }  // namespace ras

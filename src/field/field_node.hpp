@@ -1,8 +1,9 @@
 #pragma once
 
-#include "admin/config/node_config.hpp"
+#include "config/node_config.hpp"
 #include "field/confirmation_queue.hpp"
 #include "field/field_actions.hpp"
+#include "field/file_state.hpp"
 #include "field/plane_selector.hpp"
 #include "field/table_receiver.hpp"
 #include "field/table_store.hpp"
@@ -111,6 +112,7 @@ class FieldNode {
   /// Whether no active table is within its life. A node that has just started is not degraded while
   /// it fetches its first.
   bool is_degraded(TimePoint time) const;
+  void assign_write_slot(FileState& file) const;
   /// Raises FieldAlarm::degraded at once, even if the node has just started.
   void declare_degraded();
   void set_default_table(const TableId& table);

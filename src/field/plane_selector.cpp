@@ -3,13 +3,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "field/field_node_parameters.hpp"
+
 namespace ras {
-namespace {
-
-/// With one more scan, this is within the age at which the controllers miss a value.
-constexpr Duration max_plane_gap = 1200ms;
-
-}  // namespace
+namespace {}  // namespace
 
 Planes PlaneSelector::select_planes(std::span<const PointSample> samples, bool is_urgent,
                                     Duration now) {
@@ -20,7 +17,8 @@ Planes PlaneSelector::select_planes(std::span<const PointSample> samples, bool i
   const bool needs_both =
       is_urgent || std::ranges::any_of(samples, [&](const PointSample& sample) {
         const auto times = sent_at_.find(sample.point);
-        return times != sent_at_.end() && now - times->second[1 - plane] > max_plane_gap;
+        return times != sent_at_.end() &&
+               now - times->second[1 - plane] > FieldNodeParameters::max_plane_gap;
       });
   for (const PointSample& sample : samples) {
     std::array<Duration, 2>& times =

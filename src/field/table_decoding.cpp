@@ -18,9 +18,6 @@ std::optional<TableImage> join_fragments(const std::vector<TableFragment>& fragm
 void TableDecoding::decode_table() {
   image = join_fragments(*fragments);
   table = image ? decode_cached_table(*image, zone, {}) : std::nullopt;
-  if (table) {
-    table->fragments = fragments;
-  }
 }
 
 }  // namespace ras

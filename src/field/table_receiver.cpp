@@ -4,22 +4,16 @@
 #include <ranges>
 #include <utility>
 
+#include "field/field_node_parameters.hpp"
 #include "field/table_decoding.hpp"
 #include "scheme/protocol/fragment_relay.hpp"
+#include "scheme/protocol/push_pacing.hpp"
 #include "scheme/protocol/table_fragments.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
 namespace {
 
-/// The longest round trip, plus the time to answer.
-constexpr Duration request_timeout = 170ms;
-/// The mean interval after the backoff.
-constexpr Duration slow_request_interval = 600ms;
-/// An answer whose fragments are closer together than this is still arriving.
-constexpr Duration max_fragment_gap = 20ms;
-/// The same for the zones' sections of a push, which loads every queue on its way at once.
-constexpr Duration max_push_gap = 80ms;
 /// Enough to try three controllers and three detectors.
 constexpr std::uint32_t fast_search_count = 5;
 constexpr std::uint32_t fast_repair_count = 3;
@@ -101,11 +95,13 @@ std::optional<std::vector<TableFragment>> TableReceiver::add_fragment(const Tabl
   // An answer to a discovery is the common section's first fragment, with which no push starts. If
   // every node asked for the rest of a late push, the sources would send it again to each.
   const bool may_start_push = fragment.section != 0 || (!has_multicast_ && fragment.index != 0);
-  const Duration push_spread = timing::push_pacing + (has_multicast_ ? 0ms : get_relay_delay());
-  const Duration min_wait = (may_start_push ? push_spread : 0ms) + max_fragment_gap;
-  Assembly* const assembly =
-      find_or_add_assembly(table, std::clamp(table.snapshot_time + get_push_duration(),
-                                             now + min_wait, now + get_push_duration()));
+  const Duration push_spread =
+      timing::push_pacing + (has_multicast_ ? bound_push_extension(fragment) : get_relay_delay());
+  const Duration min_wait =
+      (may_start_push ? push_spread : 0ms) + FieldNodeParameters::max_fragment_gap;
+  Assembly* const assembly = find_or_add_assembly(
+      table, std::clamp(table.snapshot_time + get_push_duration(), now + min_wait,
+                        now + std::max(min_wait, get_push_duration())));
   if (assembly == nullptr || !assembly->add_fragment(fragment)) {
     return std::nullopt;
   }
@@ -114,9 +110,12 @@ std::optional<std::vector<TableFragment>> TableReceiver::add_fragment(const Tabl
     assembly->request_count = 1;
     end_backoff(*assembly);
   }
-  const bool is_pushed = assembly->request_count == 0 && may_start_push;
+  // An extended push spreads the common section too.
+  const bool is_pushed = assembly->request_count == 0 &&
+                         (may_start_push || bound_push_extension(fragment) > Duration{});
   assembly->request_at =
-      std::max(assembly->request_at, now + (is_pushed ? max_push_gap : max_fragment_gap));
+      std::max(assembly->request_at, now + (is_pushed ? FieldNodeParameters::max_push_gap
+                                                      : FieldNodeParameters::max_fragment_gap));
   if (table.version != default_version &&
       (complete_tables_.empty() || table > *complete_tables_.rbegin())) {
     discover_at_ = std::max(discover_at_, assembly->request_at);
@@ -162,8 +161,9 @@ void TableReceiver::observe_controller(std::uint32_t index) {
 }
 
 void TableReceiver::end_backoff(Assembly& assembly) {
-  assembly.request_at = std::min(assembly.request_at,
-                                 assembly.requested_at + timing::scale_to_network(request_timeout));
+  assembly.request_at = std::min(
+      assembly.request_at,
+      assembly.requested_at + timing::scale_to_network(FieldNodeParameters::request_timeout));
 }
 
 void TableReceiver::record_completion(const TableId& table, TimePoint now) {
@@ -179,7 +179,7 @@ void TableReceiver::record_completion(const TableId& table, TimePoint now) {
     const Duration until_next_push = timing::table_period + get_push_duration();
     discover_at_ = std::clamp(newest.snapshot_time + until_next_push, now, now + until_next_push);
     if (self_.role == Role::substation) {
-      discover_at_ += draw_jitter(request_timeout);
+      discover_at_ += draw_jitter(FieldNodeParameters::request_timeout);
     }
     answering_controller_.reset();
     discovery_count_ = 0;
@@ -256,10 +256,11 @@ Duration TableReceiver::draw_jitter(Duration max_jitter) {
 
 Duration TableReceiver::compute_retry_interval(std::uint32_t request_count,
                                                std::uint32_t fast_count) {
-  return timing::scale_to_network(request_count <= fast_count
-                                      ? request_timeout
-                                      : slow_request_interval * 3 / 4 +
-                                            draw_jitter(slow_request_interval / 2));
+  return timing::scale_to_network(
+      request_count <= fast_count
+          ? FieldNodeParameters::request_timeout
+          : FieldNodeParameters::slow_request_interval * 3 / 4 +
+                draw_jitter(FieldNodeParameters::slow_request_interval / 2));
 }
 
 void TableReceiver::send_discovery(NodeId source, TimePoint now,

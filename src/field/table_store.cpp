@@ -2,7 +2,6 @@
 
 #include <ranges>
 
-#include "field/table_decoding.hpp"
 #include "scheme/protocol/episode.hpp"
 #include "scheme/protocol/table_image.hpp"
 #include "scheme/table/default_codec.hpp"
@@ -12,9 +11,9 @@ namespace ras {
 namespace {
 
 std::optional<ArmingTable> decode_zone_table(const TableImage& image, ZoneId zone) {
-  auto common = decode_common_section(image.common);
+  auto common = decode_common_section(image.common, ListForm::packed);
   auto section = common && zone < image.zones.size()
-                     ? decode_zone_section(*common, image.zones[zone])
+                     ? decode_zone_section(*common, image.zones[zone], ListForm::packed)
                      : std::nullopt;
   if (!section) {
     return std::nullopt;
@@ -22,18 +21,6 @@ std::optional<ArmingTable> decode_zone_table(const TableImage& image, ZoneId zon
   ArmingTable table{std::move(*common)};
   table.zones.push_back(std::move(*section));
   return table;
-}
-
-std::size_t measure_content_size(const ArmingTable& table) {
-  std::size_t size = sizeof(Term) * table.common.storm.terms.size() +
-                     sizeof(ContingencyRule) * table.common.contingencies.size();
-  for (const ZoneSection& zone : table.zones) {
-    for (const Constraint& constraint : zone.constraints) {
-      size += sizeof(Constraint) + sizeof(Term) * constraint.terms.size() +
-              sizeof(ArmedFeeder) * constraint.feeders.size();
-    }
-  }
-  return size;
 }
 
 }  // namespace
@@ -46,17 +33,15 @@ std::optional<CachedTable> decode_cached_table(const TableImage& image, std::opt
   if (image.id.version == default_version && decode_default_common(image.common)) {
     return CachedTable{image.id, image.header};
   }
-  auto content = zone ? decode_zone_table(image, *zone) : decode_arming_table(image);
+  auto content =
+      zone ? decode_zone_table(image, *zone) : decode_arming_table(image, ListForm::packed);
   if (!content) {
     return std::nullopt;
   }
-  const std::size_t content_size = measure_content_size(*content);
   return CachedTable{.id = image.id,
                      .header = image.header,
                      .content = std::make_shared<const ArmingTable>(std::move(*content)),
-                     .received_at = now,
-                     .zone = zone,
-                     .content_size = content_size};
+                     .received_at = now};
 }
 
 void TableStore::add(CachedTable table) {
@@ -77,32 +62,9 @@ void TableStore::limit_receipt_times(TimePoint now) {
   }
 }
 
-void TableStore::release_contents(std::size_t max_size, std::span<const EventRecord> events,
-                                  TimePoint now) {
-  std::size_t size = 0;
-  bool is_replaced = false;
-  for (CachedTable& table : tables_ | std::views::values | std::views::reverse) {
-    size += table.content ? table.content_size : 0;
-    if (is_replaced && size > max_size && table.fragments &&
-        std::ranges::count(events, table.id, &EventRecord::table) == 0) {
-      table.content.reset();
-    }
-    is_replaced |= table.header.activation_time + timing::event_life < now;
-  }
-}
-
-const CachedTable* TableStore::restore_content(const CachedTable& table) {
-  if (!table.content) {
-    TableDecoding decoding{table.fragments, table.zone};
-    decoding.decode_table();
-    table.content = decoding.table.value().content;
-  }
-  return &table;
-}
-
 const CachedTable* TableStore::find(const TableId& table) const {
   const auto held = tables_.find(table);
-  return held == tables_.end() ? nullptr : restore_content(held->second);
+  return held == tables_.end() ? nullptr : &held->second;
 }
 
 TableFinder TableStore::make_table_finder() const {
@@ -113,13 +75,13 @@ TableFinder TableStore::make_table_finder() const {
 }
 
 const CachedTable* TableStore::find_newest() const {
-  return tables_.empty() ? nullptr : restore_content(tables_.rbegin()->second);
+  return tables_.empty() ? nullptr : &tables_.rbegin()->second;
 }
 
 const CachedTable* TableStore::find_active(TimePoint time) const {
   for (const CachedTable& table : tables_ | std::views::values | std::views::reverse) {
     if (table.header.activation_time <= time) {
-      return restore_content(table);
+      return &table;
     }
   }
   return nullptr;

@@ -9,15 +9,10 @@ namespace ras {
 struct CachedTable {
   TableId id;
   TableHeader header;
-  /// Null only in TableStore::get_tables, after release_contents. It is immutable, so that the
-  /// nodes of a simulation can share it.
-  mutable std::shared_ptr<const ArmingTable> content = std::make_shared<const ArmingTable>();
+  /// Never null. Its lists are in ListForm::packed. It is immutable, so that the nodes of a
+  /// simulation can share it.
+  std::shared_ptr<const ArmingTable> content = std::make_shared<const ArmingTable>();
   TimePoint received_at{};
-  /// What content can be decoded from again; null if it cannot.
-  SharedFragments fragments;
-  std::optional<ZoneId> zone;
-  /// Of content, in memory.
-  std::size_t content_size = 0;
 };
 
 /// Decodes one zone's section, or all of them. Returns nullopt if a section is malformed, or
@@ -32,10 +27,6 @@ class TableStore {
   void add(CachedTable table);
   /// Call after the node's time has moved back: no table was received later than now.
   void limit_receipt_times(TimePoint now);
-  /// Frees the oldest contents until all of them take at most max_size bytes, except those that
-  /// an event is likely to need: of tables that are not yet replaced, or that a logged event names.
-  /// The find functions decode such a table again, which allocates and can take milliseconds.
-  void release_contents(std::size_t max_size, std::span<const EventRecord> events, TimePoint now);
 
   /// Oldest first.
   const std::map<TableId, CachedTable>& get_tables() const { return tables_; }
@@ -53,8 +44,6 @@ class TableStore {
   TableId find_substitute(TimePoint detected_at) const;
 
  private:
-  static const CachedTable* restore_content(const CachedTable& table);
-
   std::map<TableId, CachedTable> tables_;
 };
 

@@ -50,9 +50,8 @@ struct Factorization {
 
 /// LDLT does not pivot, and a series capacitor can cancel the other susceptances of a bus. Such a
 /// bus is eliminated last, when its neighbors have changed its pivot.
-Factorization factor_matrix(const Eigen::SparseMatrix<double>& matrix) {
-  Eigen::PermutationMatrix<Eigen::Dynamic> order;
-  Eigen::AMDOrdering<int>()(matrix, order);
+Factorization factor_matrix(const Eigen::SparseMatrix<double>& matrix,
+                            Eigen::PermutationMatrix<Eigen::Dynamic> order) {
   std::optional<Factorization> best;
   double best_max_element = HUGE_VAL;
   for (int count = 0; count <= max_reorder_count && best_max_element > max_stable_element;
@@ -97,7 +96,8 @@ Factorization factor_matrix(const Eigen::SparseMatrix<double>& matrix) {
 
 }  // namespace
 
-NetworkFactors::NetworkFactors(const GridModel& model, const std::vector<bool>& is_closed)
+NetworkFactors::NetworkFactors(const GridModel& model, const std::vector<bool>& is_closed,
+                               const NetworkFactors* similar)
     : islands_(find_islands(model, is_closed)), susceptances_(model.branches.size()) {
   std::vector<Eigen::Triplet<double, BusIndex>> triplets;
   for (std::size_t index = 0; index < model.branches.size(); ++index) {
@@ -116,7 +116,13 @@ NetworkFactors::NetworkFactors(const GridModel& model, const std::vector<bool>& 
   const Eigen::Index bus_count = std::ssize(model.buses);
   Eigen::SparseMatrix<double> matrix(bus_count, bus_count);
   matrix.setFromTriplets(triplets.begin(), triplets.end());
-  const auto [buses, lower, diagonal] = factor_matrix(matrix);
+  Eigen::PermutationMatrix<Eigen::Dynamic> order(bus_count);
+  if (similar != nullptr) {
+    std::ranges::transform(similar->columns_, order.indices().data(), &Column::bus);
+  } else {
+    Eigen::AMDOrdering<int>()(matrix, order);
+  }
+  const auto [buses, lower, diagonal] = factor_matrix(matrix, std::move(order));
   column_indices_.resize(bus_count);
   for (const Eigen::Index index : order_columns(lower)) {
     const auto begin = static_cast<std::uint32_t>(entries_.size());

@@ -21,8 +21,10 @@ class NetworkFactors {
   /// One column for each bus, and one row for each right-hand side.
   using AngleBlock = Eigen::Array<float, block_size, Eigen::Dynamic>;
 
-  /// is_closed is by branch. Throws InputError if the matrix is singular.
-  NetworkFactors(const GridModel& model, const std::vector<bool>& is_closed);
+  /// is_closed is by branch. Throws InputError if the matrix is singular. similar may be null; its
+  /// order of elimination is reused, which halves the time if few branches differ.
+  NetworkFactors(const GridModel& model, const std::vector<bool>& is_closed,
+                 const NetworkFactors* similar = nullptr);
 
   const Islands& get_islands() const { return islands_; }
   /// 0 for a branch out of service.

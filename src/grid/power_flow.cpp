@@ -54,7 +54,9 @@ PowerFlow::PowerFlow(const GridModel& model, Topology topology,
 }
 
 PowerFlow PowerFlow::with_topology(Topology topology) const {
-  auto network = topology.branches == topology_.branches ? network_ : nullptr;
+  auto network = topology.branches == topology_.branches
+                     ? network_
+                     : std::make_shared<NetworkFactors>(*model_, topology.branches, network_.get());
   return {*model_, std::move(topology), std::move(network)};
 }
 

@@ -2,14 +2,12 @@
 
 #include <algorithm>
 
+#include "raft/raft_parameters.hpp"
 #include "raft/stream.hpp"
 
 namespace ras::raft {
 namespace {
 
-/// Well within Config::contact_timeout, and above the delay of an acknowledgement.
-constexpr Duration max_queue_delay = 25ms;
-constexpr Duration max_burst_time = 2ms;
 constexpr double max_random_loss = 0.3;
 
 }  // namespace
@@ -17,7 +15,7 @@ constexpr double max_random_loss = 0.3;
 void CongestionWindow::record_send(bool is_retransmission, Duration now) {
   round_.started_at = std::min(round_.started_at, now);
   if (min_round_trip_ != Duration::max()) {
-    next_send_at_ = std::max(next_send_at_, now - max_burst_time) +
+    next_send_at_ = std::max(next_send_at_, now - RaftParameters::max_burst_time) +
                     min_round_trip_ / static_cast<Duration::rep>(limit_);
   }
   ++round_.sent_count;
@@ -30,9 +28,10 @@ void CongestionWindow::record_acknowledgement(Duration echoed_time, Duration now
   if (echoed_time < round_.started_at || 2 * round_.sent_count < limit_) {
     return;
   }
-  const bool is_congested = round_.min_round_trip > min_round_trip_ + max_queue_delay ||
-                            static_cast<double>(round_.retransmitted_count) >
-                                max_random_loss * static_cast<double>(round_.sent_count);
+  const bool is_congested =
+      round_.min_round_trip > min_round_trip_ + RaftParameters::max_queue_delay ||
+      static_cast<double>(round_.retransmitted_count) >
+          max_random_loss * static_cast<double>(round_.sent_count);
   has_met_congestion_ |= is_congested;
   is_draining_ = is_congested && !is_draining_;
   if (is_draining_) {

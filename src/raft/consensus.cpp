@@ -1,17 +1,10 @@
 #include "raft/consensus.hpp"
 
 #include "base/errors.hpp"
+#include "raft/raft_parameters.hpp"
 
 namespace ras::raft {
-namespace {
-
-constexpr Duration heartbeat_period = 100ms;
-/// Between two followers of a live leader.
-constexpr Duration idle_status_period = 200ms;
-/// A peer is reported as unreachable this long after the contact was lost.
-constexpr Duration reachability_grace = 900ms;
-
-}  // namespace
+namespace {}  // namespace
 
 Consensus::Consensus(const Config& config, StoredState stored, PayloadValidator is_payload_valid)
     : config_(config),
@@ -132,7 +125,7 @@ PeerStatus Consensus::make_status(PeerId peer) const {
 Duration Consensus::get_status_period(PeerId peer) const {
   const bool is_idle =
       role_ == NodeRole::follower && subscription_ && subscription_->source != peer;
-  return is_idle ? idle_status_period : heartbeat_period;
+  return is_idle ? RaftParameters::idle_status_period : RaftParameters::heartbeat_period;
 }
 
 Duration Consensus::get_deadline() const {
@@ -172,7 +165,7 @@ Status Consensus::get_status() const {
       status.leader && !has_healthy_majority(!status.has_disk_fault) &&
       (*status.leader == config_.self || !peers_[*status.leader].status.can_lead);
   for (PeerId peer = 0; peer < config_.peer_count; ++peer) {
-    if (peer == config_.self || is_heard(peers_[peer], reachability_grace)) {
+    if (peer == config_.self || is_heard(peers_[peer], RaftParameters::reachability_grace)) {
       status.reachable_mask |= 1U << peer;
     }
   }

@@ -1,12 +1,8 @@
 #include "raft/consensus.hpp"
+#include "raft/raft_parameters.hpp"
 
 namespace ras::raft {
 namespace {
-
-constexpr Duration campaign_jitter = 20ms;
-/// A candidate waits this much longer while its votes only await slow disks.
-constexpr Duration vote_durability_timeout = 10s;
-constexpr Duration resignation_time = 4s;
 
 /// The node with the highest value campaigns first.
 auto get_fitness(const PeerStatus& status, PeerId peer) {
@@ -68,7 +64,7 @@ Duration Consensus::draw_campaign_delay() {
       ++rank;
     }
   }
-  return rank * get_campaign_spacing() + 1us + draw_duration(campaign_jitter);
+  return rank * get_campaign_spacing() + 1us + draw_duration(RaftParameters::campaign_jitter);
 }
 
 void Consensus::advance_follower() {
@@ -114,7 +110,7 @@ void Consensus::advance_candidate() {
       !(has_durable_votes && log_.has_disk_fault(now_) && has_healthy_majority(false)) &&
       !(awaits_faulty_voter && has_healthy_majority(true));
   if (find_leader() ||
-      now_ >= *election_deadline_ + (awaits_disks ? vote_durability_timeout : 0s)) {
+      now_ >= *election_deadline_ + (awaits_disks ? RaftParameters::vote_durability_timeout : 0s)) {
     role_ = NodeRole::follower;
     election_deadline_.reset();
   }
@@ -143,7 +139,7 @@ void Consensus::update_replaceability() {
 void Consensus::resign_leadership() {
   if (role_ == NodeRole::leader) {
     role_ = NodeRole::follower;
-    resigned_until_ = now_ + resignation_time;
+    resigned_until_ = now_ + RaftParameters::resignation_time;
   }
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.hpp"
+#include "raft/raft_parameters.hpp"
 
 namespace ras::raft {
 namespace {
@@ -11,11 +12,6 @@ constexpr std::uint8_t wire_format_version = 2;
 /// 16 fragments each millisecond are about 150 Mbit/s for each peer and plane, so a leader with
 /// four followers stays below a 1 Gbit/s link.
 constexpr std::size_t max_burst_fragment_count = 16;
-constexpr Duration burst_period = 1ms;
-constexpr Duration acknowledgement_delay = 4ms;
-/// A changed status is sent a second time after this delay. A status also follows the last
-/// fragment by this delay, which exposes a loss at the tail.
-constexpr Duration repeat_delay = 15ms;
 
 struct Handshake {
   RAS_FIELDS()
@@ -82,7 +78,7 @@ LinkInput Link::handle_packet(ByteView payload, Duration now) {
   }
   if (fragment &&
       session_.receive_streams[fragment->channel].add_fragment(std::move(fragment->fragment))) {
-    schedule_status(now + acknowledgement_delay);
+    schedule_status(now + RaftParameters::acknowledgement_delay);
   }
   for (std::size_t channel = 0; channel < channel_count; ++channel) {
     input.messages[channel] = session_.receive_streams[channel].take_messages();
@@ -115,7 +111,7 @@ void Link::handle_control(const Control& control, Duration now) {
     ReceiveStream& stream = session_.receive_streams[channel];
     stream.skip_to(state.sent.begin);
     if (stream.get_next_sequence() < state.sent.end) {
-      schedule_status(now + acknowledgement_delay);
+      schedule_status(now + RaftParameters::acknowledgement_delay);
     }
   }
 }
@@ -162,7 +158,8 @@ void Link::take_packets(Duration now, std::vector<PeerBytes>& packets) {
     }
     packets.push_back({peer_, encode(packet)});
     status_due_at_ =
-        now + (std::exchange(is_status_repeat_due_, false) ? repeat_delay : status_period_);
+        now + (std::exchange(is_status_repeat_due_, false) ? RaftParameters::repeat_delay
+                                                           : status_period_);
   }
   if (has_fragment()) {
     take_fragments(now, packets);
@@ -171,7 +168,7 @@ void Link::take_packets(Duration now, std::vector<PeerBytes>& packets) {
 
 void Link::take_fragments(Duration now, std::vector<PeerBytes>& packets) {
   if (now >= burst_ends_at_) {
-    burst_ends_at_ = now + burst_period;
+    burst_ends_at_ = now + RaftParameters::burst_period;
     burst_fragment_count_ = 0;
   }
   for (const Channel channel : {Channel::host, Channel::log}) {
@@ -182,7 +179,7 @@ void Link::take_fragments(Duration now, std::vector<PeerBytes>& packets) {
       Packet packet = make_packet(now);
       packet.body = ChannelFragment{static_cast<std::uint8_t>(channel), stream.take_fragment(now)};
       packets.push_back({peer_, encode(packet)});
-      schedule_status(now + repeat_delay);
+      schedule_status(now + RaftParameters::repeat_delay);
     }
   }
 }

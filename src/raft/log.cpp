@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/errors.hpp"
+#include "raft/raft_parameters.hpp"
 
 namespace ras::raft {
 namespace {
@@ -12,10 +13,7 @@ constexpr std::size_t max_segment_bytes = std::size_t{256} << 10;
 constexpr std::size_t max_segment_entries = 1024;
 constexpr std::size_t max_uncommitted_bytes = std::size_t{64} << 20;
 constexpr std::size_t max_uncommitted_entries = 4096;
-/// A write is overdue after the timeout plus its transfer time at the minimum throughput.
-constexpr Duration write_timeout = 1s;
 constexpr std::size_t min_disk_bytes_per_us = 10;
-constexpr Duration write_retry_delay = 250ms;
 
 }  // namespace
 
@@ -224,7 +222,7 @@ std::optional<WriteRequest> Log::take_write(Duration now) {
     size += request.entries.back().payload->size();
   }
   pending_write_ = {hard_state_, get_base().index, get_last().index,
-                    now + write_timeout + Duration(size / min_disk_bytes_per_us)};
+                    now + RaftParameters::write_timeout + Duration(size / min_disk_bytes_per_us)};
   return request;
 }
 
@@ -232,9 +230,9 @@ void Log::handle_write_result(bool is_durable, Duration now) {
   RAS_CHECK(pending_write_, "write result {} with no outstanding write", is_durable);
   const PendingWrite write = *std::exchange(pending_write_, std::nullopt);
   was_last_write_faulty_ = !is_durable || now >= write.overdue_at;
-  was_last_write_slow_ = !is_durable || now >= write.overdue_at - write_timeout / 2;
+  was_last_write_slow_ = !is_durable || now >= write.overdue_at - RaftParameters::write_timeout / 2;
   if (!is_durable) {
-    retry_at_ = now + write_retry_delay;
+    retry_at_ = now + RaftParameters::write_retry_delay;
     return;
   }
   retry_at_ = {};

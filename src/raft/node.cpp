@@ -6,6 +6,7 @@
 #include "base/errors.hpp"
 #include "raft/consensus.hpp"
 #include "raft/link.hpp"
+#include "raft/raft_parameters.hpp"
 #include "raft/snapshot_parts.hpp"
 
 namespace ras::raft {
@@ -13,8 +14,6 @@ namespace {
 
 /// A stream is refilled while it holds fewer fragments than this.
 constexpr std::size_t max_queued_fragments = 2 * stream_window;
-/// Host messages are abandoned once the peer has acknowledged none for this long.
-constexpr Duration host_message_timeout = 3s;
 
 struct Connection {
   Link link;
@@ -77,7 +76,10 @@ struct Node::State {
       if (!segment) {
         break;
       }
-      stream.push_message(encode(*segment));
+      const bool is_uncommitted =
+          !segment->entries.empty() && segment->previous.index + segment->entries.size() >
+                                           consensus.get_log().get_commit_index();
+      stream.push_message(encode(*segment), is_uncommitted && !segment->snapshot);
     }
   }
 
@@ -98,7 +100,7 @@ struct Node::State {
     if (std::exchange(connection.host_stream_begin, begin) != begin ||
         stream.get_queued_count() == 0) {
       connection.host_progress_at = now;
-    } else if (now >= connection.host_progress_at + host_message_timeout) {
+    } else if (now >= connection.host_progress_at + RaftParameters::host_message_timeout) {
       stream.clear();
     }
   }

@@ -1,12 +1,8 @@
 #include "raft/consensus.hpp"
+#include "raft/raft_parameters.hpp"
 
 namespace ras::raft {
-namespace {
-
-/// An override waits this long after the start, so that every reachable peer has answered.
-constexpr Duration min_forced_recovery_time = 1500ms;
-
-}  // namespace
+namespace {}  // namespace
 
 bool Consensus::has_recovery_quorum() const {
   LogPosition best = log_.get_last();
@@ -30,7 +26,7 @@ bool Consensus::has_recovery_quorum() const {
 }
 
 bool Consensus::may_force_recovery() const {
-  return is_recovery_forced_ && now_ >= min_forced_recovery_time &&
+  return is_recovery_forced_ && now_ >= RaftParameters::min_forced_recovery_time &&
          count_peers([&](const Peer& peer) { return has_answered(peer); }) ==
              count_peers([&](const Peer& peer) { return is_connected(peer); });
 }

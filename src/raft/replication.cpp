@@ -1,6 +1,7 @@
 #include <array>
 
 #include "raft/consensus.hpp"
+#include "raft/raft_parameters.hpp"
 
 namespace ras::raft {
 
@@ -167,10 +168,9 @@ void Consensus::advance_exclusion() {
 }
 
 void Consensus::advance_reads() {
-  constexpr Duration min_read_interval = 10ms;
   if (sent_read_ < requested_read_ && now_ >= next_read_at_) {
     sent_read_ = requested_read_;
-    next_read_at_ = now_ + min_read_interval;
+    next_read_at_ = now_ + RaftParameters::min_read_interval;
   }
   const std::optional<PeerId> leader = find_leader();
   if (confirmed_read_ == indexed_read_ && indexed_read_ < sent_read_ && leader &&

@@ -1,12 +1,14 @@
 #include "raft/stream.hpp"
 
+#include "raft/raft_parameters.hpp"
+
 namespace ras::raft {
 namespace {
 
-/// Packets sent within this time of each other may be reordered without a retransmission.
-constexpr Duration reordering_window = 3ms;
 /// About 1 MB.
 constexpr std::size_t max_unlimited_fragment_count = 1024;
+/// Two tables of the largest grid.
+constexpr std::size_t max_unlimited_urgent_fragment_count = 3072;
 
 bool is_bit_set(const Bytes& bits, std::size_t index) {
   return index / 8 < bits.size() && (bits[index / 8] >> (index % 8) & 1) != 0;
@@ -14,14 +16,16 @@ bool is_bit_set(const Bytes& bits, std::size_t index) {
 
 }  // namespace
 
-void SendStream::push_message(Bytes message) {
+void SendStream::push_message(Bytes message, bool is_urgent) {
   const SharedBytes shared = share_bytes(std::move(message));
   std::size_t offset = 0;
   do {
     slots_.push_back({shared, offset});
     offset += fragment_size;
   } while (offset < shared->size());
-  if (slots_.size() > max_unlimited_fragment_count && !congestion_window_) {
+  if (slots_.size() >
+          (is_urgent ? max_unlimited_urgent_fragment_count : max_unlimited_fragment_count) &&
+      !congestion_window_) {
     congestion_window_.emplace();
   }
 }
@@ -49,7 +53,7 @@ void SendStream::handle_acknowledgement(const StreamAcknowledgement& acknowledge
     if (is_bit_set(acknowledgement.received_bits, sequence - acknowledgement.next_sequence)) {
       continue;
     }
-    if (slots_[index].sent_at + reordering_window <= echoed_time) {
+    if (slots_[index].sent_at + RaftParameters::reordering_window <= echoed_time) {
       lost_sequences_.insert(lost_sequences_.end(), sequence);
     } else {
       ++in_flight_count_;

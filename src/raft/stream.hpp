@@ -49,7 +49,8 @@ struct StreamAcknowledgement {
 
 class SendStream {
  public:
-  void push_message(Bytes message);
+  /// A commit waits for an urgent message, so a longer backlog of those is sent at the full rate.
+  void push_message(Bytes message, bool is_urgent = false);
   /// Abandons every message that is not acknowledged yet.
   void clear();
   void handle_acknowledgement(const StreamAcknowledgement& acknowledgement, Duration echoed_time,

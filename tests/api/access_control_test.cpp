@@ -4,6 +4,7 @@
 
 #include "admin/accounts/secrets.hpp"
 #include "admin/provisioning/file_writer.hpp"
+#include "controller/api/api_parameters.hpp"
 #include "controller/api/request.hpp"
 #include "tests/support/temporary_directory.hpp"
 
@@ -31,8 +32,8 @@ class Access : public testing::Test {
 
 TEST_F(Access, SessionEndsAtItsExpiry) {
   const Credentials session{{}, access->log_in("kim", secrets.password, "a", now)};
-  EXPECT_EQ(access->authenticate(session, now + AccessControl::session_life - 1us).user, "kim");
-  EXPECT_THAT([&] { access->authenticate(session, now + AccessControl::session_life); },
+  EXPECT_EQ(access->authenticate(session, now + ApiParameters::session_life - 1us).user, "kim");
+  EXPECT_THAT([&] { access->authenticate(session, now + ApiParameters::session_life); },
               throws_status(http_status::unauthorized));
 }
 
@@ -56,7 +57,7 @@ TEST_F(Access, FailedLoginsBlockOneAddressForOneWindow) {
   EXPECT_THAT([&] { access->log_in("kim", secrets.password, "a", now); },
               throws_status(http_status::too_many_requests));
   EXPECT_NO_THROW(access->log_in("kim", secrets.password, "b", now));
-  EXPECT_NO_THROW(access->log_in("kim", secrets.password, "a", now + AccessControl::login_window));
+  EXPECT_NO_THROW(access->log_in("kim", secrets.password, "a", now + ApiParameters::login_window));
 }
 
 TEST_F(Access, InvalidUsersFileLeavesThePreviousUsers) {
@@ -69,7 +70,7 @@ TEST_F(Access, TicketYieldsItsSessionUntilItExpiresAndIsNoCookie) {
   const std::string ticket = access->issue_ticket(cookie, now);
   EXPECT_EQ(AccessControl(path).redeem_ticket(ticket, now + 1min), cookie);
   const auto is_refused = throws_status(http_status::unauthorized);
-  EXPECT_THAT([&] { access->redeem_ticket(ticket, now + AccessControl::ticket_life); }, is_refused);
+  EXPECT_THAT([&] { access->redeem_ticket(ticket, now + ApiParameters::ticket_life); }, is_refused);
   for (const std::string& altered : {"lee" + ticket.substr(3), cookie, std::string("kim")}) {
     EXPECT_THAT([&] { access->redeem_ticket(altered, now); }, is_refused);
   }

@@ -4,6 +4,7 @@
 
 #include "tests/arming/arming_fixture.hpp"
 #include "tests/arming/load_pocket.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -63,6 +64,39 @@ TEST_F(AcCheckTest, AlarmsAPairThatFailsOnlyInAc) {
   const TableDetails details = compute_checked().details;
   EXPECT_THAT(details.alarmed_cases.list_cases(), ElementsAre(ContingencySet{0, 1}));
   EXPECT_THAT(details.alarms, has_alarm(ArmingAlarmKind::insecure_combination));
+}
+
+TEST_F(AcCheckTest, VerifiedTripleKeepsItsVoltage) {
+  model = make_load_pocket({.reactance_pu = 0.12, .load_mvar = 80, .circuit_count = 4});
+  model.contingencies.push_back({"circuit 2", ContingencyKind::line, 1, 0});
+  model.contingencies.push_back({"circuit 3", ContingencyKind::line, 2, 0});
+  settings = make_default_settings(model);
+  snapshot = make_nominal_snapshot(model);
+  const ComputedTable computed = compute_checked();
+  const Contingencies triple = {0, 1, 2};
+  const double voltage_pu =
+      compute_pocket_voltage_pu({.reactance_pu = 0.12, .load_mvar = 80},
+                                get_total_mw(computed.details, get_entry(computed.table, triple)));
+  EXPECT_KNOWN_BUG(get_assurance(computed.details, triple) != Assurance::verified ||
+                   voltage_pu >= model.ac->min_voltage_pu);
+}
+
+TEST_F(AcCheckTest, LaterTableKeepsFeedersThatOnlyTheVoltageStillNeeds) {
+  const LoadPocket pocket{.rating_mva = 260, .reactance_pu = 0.12, .load_mvar = 80};
+  set_grid(pocket);
+  // The margin of a fast drift makes the entry large enough for the voltage too.
+  snapshot.zone_drifts = {0.45F};
+  AcFindings findings = run_ac_check(model, snapshot, settings, {});
+  ASSERT_EQ(findings.singles[0].result.verdict, AcVerdict::secure);
+  ASSERT_FALSE(findings.singles[0].is_corrected);
+  snapshot.zone_drifts = {0};
+  const auto compute_later_voltage_pu = [&] {
+    return compute_pocket_voltage_pu(
+        pocket, get_shed_mw(compute_corrected_table(model, snapshot, settings, {}, findings)));
+  };
+  EXPECT_GE(compute_later_voltage_pu(), model.ac->min_voltage_pu);
+  findings.guarded_corrections.reset();
+  EXPECT_LT(compute_later_voltage_pu(), model.ac->min_voltage_pu);
 }
 
 TEST_F(AcCheckTest, ShedsForLowVoltageAndForCollapse) {

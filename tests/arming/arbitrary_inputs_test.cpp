@@ -3,11 +3,11 @@
 #include <random>
 
 #include "arming/ac/ac_check.hpp"
-#include "arming/analysis/surplus_limit.hpp"
 #include "arming/estimation/reclose_estimator.hpp"
 #include "arming/estimation/snapshot_estimation.hpp"
 #include "arming/estimation/telemetry_store.hpp"
 #include "arming/local_default/compute_default.hpp"
+#include "arming/network/surplus_limit.hpp"
 #include "arming/reporting/computed_image.hpp"
 #include "base/errors.hpp"
 #include "grid/ac_data.hpp"

@@ -4,7 +4,7 @@
 
 #include <ranges>
 
-#include "arming/compute_table.hpp"
+#include "arming/calculation/compute_table.hpp"
 #include "arming/reporting/explain.hpp"
 #include "scheme/table/entry.hpp"
 #include "sim/physics/grid_generator.hpp"

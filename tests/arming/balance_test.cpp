@@ -5,7 +5,6 @@
 #include "arming/estimation/operating_point.hpp"
 #include "grid/frequency_response.hpp"
 #include "tests/arming/arming_fixture.hpp"
-#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -88,7 +87,7 @@ TEST_F(Balance, CoversAnEventAtTheNadirOfAFallThatHasJustBegun) {
            compute_nadir_hz(computed, ids, model.frequency.nominal_hz - 0.5) >
                model.frequency.get_first_stage_hz();
   };
-  EXPECT_KNOWN_BUG(std::ranges::all_of(list_all_cases(), is_secure_or_alarmed));
+  EXPECT_TRUE(std::ranges::all_of(list_all_cases(), is_secure_or_alarmed));
 }
 
 // As when restored load has used up a surplus: the frequency passes through nominal, and no

@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "arming/analysis/drift_exposure.hpp"
+#include "arming/network/drift_exposure.hpp"
 #include "tests/arming/arming_fixture.hpp"
 
 namespace ras {

@@ -3,6 +3,7 @@
 
 #include "arming/estimation/drift_meter.hpp"
 #include "arming/estimation/operating_point.hpp"
+#include "arming/estimation/screening_parameters.hpp"
 #include "arming/estimation/table_deviation.hpp"
 #include "arming_fixture.hpp"
 #include "base/time_units.hpp"
@@ -17,7 +18,8 @@ class DriftTest : public ArmingTest {
  protected:
   /// Adds samples for duration. get_scale takes the seconds since the first, and a feeder.
   void add_samples(Duration duration, const std::function<double(double, FeederId)>& get_scale) {
-    for (const TimePoint end = now + duration; now < end; now += DriftMeter::sample_period) {
+    for (const TimePoint end = now + duration; now < end;
+         now += ScreeningParameters::drift_sample_period) {
       std::vector<float> feeder_mw(model.feeders.size());
       for (FeederId feeder = 0; feeder < feeder_mw.size(); ++feeder) {
         feeder_mw[feeder] =
@@ -97,7 +99,7 @@ TEST_F(DriftTest, LoadStepsAndOpenFeedersAreNoDrift) {
 TEST_F(DriftTest, PickupAfterARecloseCountsOnlyWhileItLasts) {
   TelemetryStore store(model);
   const auto report_until = [&](Duration end) {
-    for (; now < start + end; now += DriftMeter::sample_period) {
+    for (; now < start + end; now += ScreeningParameters::drift_sample_period) {
       const double time_s = to_seconds(now - start);
       const double scale = std::min(0.5 + 0.1 * time_s, 1 + 1e-5 * time_s);
       for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {

@@ -1,7 +1,7 @@
 #include <cmath>
 #include <random>
 
-#include "arming/table_plan.hpp"
+#include "arming/optimization/table_plan.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "tests/arming/arming_fixture.hpp"
 #include "tests/support/export_plants.hpp"
@@ -162,6 +162,49 @@ TEST_F(KeptPlanTest, AnotherControllerContinuesTheEntriesOfATable) {
   const ComputedTable second = compute_next();
   EXPECT_LT(sum_new_mw(first, second), sum_new_mw(first, compute()) / 2);
   EXPECT_FALSE(compare_tables(second.details, compute().details));
+}
+
+TEST_F(KeptPlanTest, PairsThatWereInsecureAreSecuredAgainOnceTheLoadHasFallen) {
+  const auto count_alarmed_pairs = [](const ComputedTable& computed) {
+    return std::ranges::count(computed.details.alarmed_cases.list_cases(), 2,
+                              &ContingencySet::size);
+  };
+  snapshot = make_nominal_snapshot(model, 1.2);
+  const ComputeOptions options{.max_triple_work_count = 0};
+  const ComputedTable loaded = compute_next(options);
+  snapshot = make_nominal_snapshot(model, 1.1);
+  const std::ptrdiff_t fresh_count = count_alarmed_pairs(compute(options));
+  ASSERT_GT(count_alarmed_pairs(loaded), fresh_count + 5);
+  ComputedTable kept;
+  for (int period = 0; period < 8; ++period) {
+    kept = compute_next(options);
+    EXPECT_GT(expect_verified_sets_secure(kept), 30);
+  }
+  EXPECT_LE(count_alarmed_pairs(kept), fresh_count);
+}
+
+TEST_F(KeptPlanTest, AnotherControllerContinuesThePairsAndDefersTheSameTriples) {
+  snapshot = make_nominal_snapshot(model, 1.2);
+  const ComputedTable first = compute_next({.max_triple_work_count = 0});
+  const TablePlan own = *plan;
+  plan = extract_single_plan(first, settings);
+  extract_pair_plan(first, *plan);
+  EXPECT_EQ(plan->insecure_pairs, own.insecure_pairs);
+  std::size_t explicit_count = 0;
+  for (const KeptAmendment& amendment : own.pair_amendments) {
+    if (!amendment.feeders.empty()) {
+      ++explicit_count;
+      const auto found = std::ranges::find(plan->pair_amendments, amendment.contingencies,
+                                           &KeptAmendment::contingencies);
+      ASSERT_NE(found, plan->pair_amendments.end());
+      EXPECT_THAT(found->feeders, testing::UnorderedElementsAreArray(amendment.feeders));
+    }
+  }
+  EXPECT_GT(explicit_count, 0);
+  const ComputedTable second =
+      compute_next({.max_triple_work_count = max_prompt_triple_work_count});
+  EXPECT_EQ(second.details.max_verified_size, 2);
+  EXPECT_GT(expect_verified_sets_secure(second), 30);
 }
 
 TEST_F(KeptPlanTest, DoesNotDependOnTheThreads) {

@@ -1,10 +1,10 @@
 #include <ranges>
 
-#include "arming/analysis/surplus_limit.hpp"
 #include "arming/local_default/compute_default.hpp"
 #include "arming/local_default/load_range.hpp"
+#include "arming/network/surplus_limit.hpp"
 #include "arming/reporting/computed_image.hpp"
-#include "arming/sort_unique.hpp"
+#include "base/sort_unique.hpp"
 #include "tests/arming/arming_fixture.hpp"
 
 namespace ras {

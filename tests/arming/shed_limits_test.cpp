@@ -2,9 +2,9 @@
 #include <numeric>
 #include <random>
 
-#include "arming/analysis/load_cuts.hpp"
-#include "arming/analysis/surplus_limit.hpp"
 #include "arming/estimation/frequency_meter.hpp"
+#include "arming/network/load_cuts.hpp"
+#include "arming/network/surplus_limit.hpp"
 #include "sim/physics/grid_simulation.hpp"
 #include "tests/arming/arming_fixture.hpp"
 

@@ -3,7 +3,7 @@
 #include <numeric>
 
 #include "arming/analysis/entry_physics.hpp"
-#include "arming/analysis/outage_model.hpp"
+#include "arming/network/outage_model.hpp"
 #include "arming/optimization/covering_lp.hpp"
 #include "tests/arming/arming_fixture.hpp"
 

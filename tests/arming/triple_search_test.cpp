@@ -4,7 +4,7 @@
 #include <random>
 
 #include "arming/analysis/block_screen.hpp"
-#include "arming/table_plan.hpp"
+#include "arming/optimization/table_plan.hpp"
 #include "tests/arming/arming_fixture.hpp"
 
 namespace ras {
@@ -168,7 +168,9 @@ TEST_P(TripleSearchTest, BlockScreenAgreesWithAWholePowerFlow) {
     const Outage outage(outages, triple, false);
     if (!outage.splits_grid() && std::abs(loading - 1) > 1e-4) {
       draft.compute_members(triple, entry);
-      ASSERT_EQ(screen.is_secure(outage, triple, entry.shed.members), loading < 1)
+      ASSERT_TRUE(screen.screen_entry(outage, triple, entry.shed.members));
+      ASSERT_NEAR(screen.get_overload().value_or(Loading{}).fraction, loading < 1 ? 0 : loading,
+                  1e-4)
           << testing::PrintToString(Contingencies(triple.begin(), triple.end())) << loading;
       ++counts.at(loading < 1 ? 1 : 0);
     }

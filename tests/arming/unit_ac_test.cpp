@@ -1,5 +1,5 @@
 #include "arming/ac/ac_check.hpp"
-#include "arming/table_plan.hpp"
+#include "arming/optimization/table_plan.hpp"
 #include "grid/ac_data.hpp"
 #include "tests/arming/arming_fixture.hpp"
 

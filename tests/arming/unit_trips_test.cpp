@@ -1,11 +1,13 @@
 #include <nlohmann/json.hpp>
 
-#include "arming/exemptions.hpp"
+#include "arming/optimization/table_plan.hpp"
 #include "arming/reporting/computed_image.hpp"
 #include "arming/reporting/table_json.hpp"
+#include "arming/types/exemptions.hpp"
 #include "base/errors.hpp"
 #include "tests/arming/arming_fixture.hpp"
 #include "tests/support/export_plants.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -100,11 +102,72 @@ TEST_F(UnitTripsTest, UnitBehindAMonitoredRadialLineIsArmedAndCountsOnce) {
   EXPECT_GT(expect_verified_sets_secure(computed), 1000);
 }
 
-TEST_F(UnitTripsTest, PairThatOneUnitDoesNotSecureIsAlarmed) {
+TEST_F(UnitTripsTest, PairThatOneUnitDoesNotSecureTripsFurtherUnits) {
   const ComputedTable computed = compute_with_units();
   const Contingencies pair = {plant.lines[0], plant.lines[1]};
+  EXPECT_THAT(list_units(computed, pair), SizeIs(3));
+  EXPECT_TRUE(assess(computed, pair).is_secure());
+  EXPECT_FALSE(is_alarmed(computed.details, pair));
+  EXPECT_TRUE(is_alarmed(computed.details, Contingencies{pair[0], pair[1], other_plant.lines[0]}));
+}
+
+TEST_F(UnitTripsTest, NewLeaderKeepsTheUnitsOfPairs) {
+  const ComputedTable committed = compute_with_units();
+  TablePlan plan = extract_single_plan(committed, settings);
+  extract_pair_plan(committed, plan);
+  const Contingencies pair = {plant.lines[0], plant.lines[1]};
+  const ComputedTable computed = compute({.kept_plan = &plan});
+  EXPECT_EQ(list_units(computed, pair), list_units(committed, pair));
+  EXPECT_FALSE(is_alarmed(computed.details, pair));
+}
+
+TEST_F(UnitTripsTest, PairWhoseUnitsWouldExceedTheCapIsAlarmed) {
+  model.max_generation_trip_mw = 2.5 * ExportPlant::unit_mw;
+  const ComputedTable computed = compute_with_units();
+  const Contingencies pair = {plant.lines[0], plant.lines[1]};
+  EXPECT_THAT(list_units(computed, pair), SizeIs(1));
   ASSERT_FALSE(assess(computed, pair).is_secure());
   EXPECT_TRUE(is_alarmed(computed.details, pair));
+}
+
+TEST_F(UnitTripsTest,
+       TableThatLeavesItsTriplesToTheBackgroundKeepsTheUnitsOfPairsThatNoSingleNeeds) {
+  for (const std::uint32_t circuit : plant.circuits) {
+    model.branches[circuit].emergency_rating_mw = 2.5 * ExportPlant::unit_mw;
+  }
+  reset_state();
+  const UnitCandidates candidates = search_unit_candidates(model, snapshot, settings);
+  TablePlan plan;
+  compute({.unit_candidates = &candidates, .next_plan = &plan, .max_triple_work_count = 0});
+  ASSERT_TRUE(plan.defers_triples);
+  ComputeOptions options{
+      .unit_candidates = &candidates, .kept_plan = &plan, .max_triple_work_count = 0};
+  const auto triples = search_triple_plan(model, snapshot, settings, options);
+  options.kept_triples = triples.get();
+  const Contingencies pair = {plant.lines[0], plant.lines[1]};
+  const ComputedTable computed = compute(options);
+  EXPECT_THAT(list_units(computed, {line}), IsEmpty());
+  EXPECT_THAT(list_units(computed, pair), SizeIs(2));
+  EXPECT_FALSE(is_alarmed(computed.details, pair));
+  // The table proves the kept units again.
+  model.branches[plant.circuits[2]].emergency_rating_mw = 2.01 * ExportPlant::unit_mw;
+  EXPECT_TRUE(is_alarmed(compute(options).details, pair));
+}
+
+TEST_F(UnitTripsTest, SearchInADisturbedStateKeepsTheCandidatesOfTheIntactOne) {
+  const UnitCandidates intact = search_unit_candidates(model, snapshot, settings);
+  const auto expect_armed_after_search = [&] {
+    const UnitCandidates later =
+        search_unit_candidates(model, snapshot, settings, {.unit_candidates = &intact});
+    reset_state();
+    EXPECT_THAT(list_units(compute({.unit_candidates = &later}), {line}), SizeIs(1));
+  };
+  snapshot.branches[plant.circuits[0]].is_closed = false;
+  expect_armed_after_search();
+  for (const UnitId unit : plant.units) {
+    snapshot.generators[get_generator_index(unit)].is_trusted = false;
+  }
+  expect_armed_after_search();
 }
 
 TEST_F(UnitTripsTest, CheapestUnitIsTripped) {
@@ -143,6 +206,22 @@ TEST_F(UnitTripsTest, NoUnitIsArmedWhoseFailedBreakerWouldLeaveTooLargeASurplus)
   const ComputedTable computed = compute_with_units();
   ASSERT_LT(computed.details.safe_surplus_mw, ExportPlant::unit_mw);
   EXPECT_THAT(list_units(computed, {line}), IsEmpty());
+}
+
+// The safe surplus is the output of one unit and a half, so only a combination can exceed it.
+TEST_F(UnitTripsTest, VerifiedSetStaysUnderTheFrequencyLimitIfItsPlantsAreSilent) {
+  settings.balance_margin_percent = 50;
+  model.frequency.underfrequency_stages_hz.resize(1);
+  model.frequency.droop_pu *= 100;
+  model.frequency.load_damping_pu *= 1.5 * ExportPlant::unit_mw / compute().details.safe_surplus_mw;
+  const ComputedTable computed = compute_with_units();
+  const auto needs_its_units = [&](const Contingencies& ids) {
+    return !is_alarmed(computed.details, ids) && !list_units(computed, ids).empty() &&
+           !assess(computed, ids).exceeds_frequency_limit &&
+           assess_entry(model, computed.details, ids, list_entry(computed, ids))
+               .exceeds_frequency_limit;
+  };
+  EXPECT_KNOWN_BUG(std::ranges::none_of(list_all_cases(), needs_its_units));
 }
 
 TEST_F(UnitTripsTest, NoUnitIsArmedThatWouldReachTheSecondStageIfNoFeederOpened) {

@@ -98,6 +98,16 @@ class Console:
         self.click("Confirm")
         self.retry_until(lambda: not self.driver.find_elements(By.CSS_SELECTOR, "dialog"))
 
+    def count_elements(self, selector):
+        return len(self.driver.find_elements(By.CSS_SELECTOR, selector))
+
+    def list_plot_labels(self):
+        """The lines that the plot library has drawn."""
+        return self.driver.execute_script(
+            "return Object.values(Chart.instances).flatMap((chart) =>"
+            " chart.data.datasets.map((line) => line.label));"
+        )
+
     def list_script_errors(self):
         return [
             entry["message"]

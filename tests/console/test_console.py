@@ -13,7 +13,7 @@ def list_operations(cluster, command):
 
 
 def read_zone_cell(console, contingency, zone):
-    selector = f".matrix tbody tr:nth-child({contingency + 1}) td:nth-child({zone + 10})"
+    selector = f".matrix tbody tr:nth-child({contingency + 1}) td:nth-child({zone + 11})"
     return int(console.get_text(selector) or 0)
 
 
@@ -49,6 +49,19 @@ def test_priority_trip_report_failover_and_restoration(cluster, console):
     trip_count = console.retry_until(find_trip_count)
     console.wait_for_text("deadline", ".timeline")
 
+    console.open_page("grid")
+    name = cluster.read_api("/grid")["contingencies"][contingency]["name"]
+    console.wait_for_text(name, ".map-label")
+    console.retry_until(
+        lambda: (
+            console.count_elements("circle.map-shed")
+            == len({record["substation"] for record in list_operations(cluster, "trip")})
+        )
+    )
+    console.retry_until(lambda: console.list_plot_labels()[:1] == ["Frequency"])
+    console.wait_for_text(" Hz", "#status")
+    console.open_page(f"event/{contingency}-1")
+
     cluster.run_step("kill", "nodes=controller:0")
     console.retry_until(lambda: not console.driver.current_url.startswith(cluster.urls[0] + "/"))
     console.wait_for_text(f"Targets\n{trip_count}")
@@ -81,6 +94,16 @@ def test_priority_trip_report_failover_and_restoration(cluster, console):
     cluster.run_step("restore")
     console.wait_for_text("No feeder is shed")
     wait_until(lambda: len(list_operations(cluster, "close")) == trip_count)
+
+    console.open_page("incidents")
+    console.click(f"{contingency}-1")
+    console.wait_for_text(f"{trip_count} feeders are closed again")
+    console.wait_for_text("Predicted with no shed")
+    console.retry_until(lambda: console.find_element("[name='lists_all']").click() is None)
+    console.wait_for_text("Every breaker")
+    console.retry_until(
+        lambda: console.list_plot_labels()[:2] == ["Measured", "Predicted with the scheme"]
+    )
 
 
 def test_invalid_setting_conflict_and_rollback(cluster, console):
@@ -181,7 +204,14 @@ def test_commands_show_what_the_breakers_did(cluster, console):
 
     failure = wait_until(lambda: cluster.read_api("/breaker-failures")["items"])[0]
     console.open_page("alarms")
-    console.click("Clear", f"//tr[td = '{failure['name']}']")
+    # Replacements fail too and add rows, so a click at the button's coordinates can hit another.
+    path = f"//tr[td = '{failure['name']}']//button[normalize-space() = 'Clear']"
+    button_script = "arguments[0].click(); return true;"
+    console.retry_until(
+        lambda: console.driver.execute_script(
+            button_script, console.driver.find_element("xpath", path)
+        )
+    )
     console.confirm_dialog()
     wait_until(lambda: failure not in cluster.read_api("/breaker-failures")["items"])
     console.open_page("operations")

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "arming/local_default/compute_default.hpp"
+#include "arming/optimization/table_plan.hpp"
+#include "controller/tables/table_calculator.hpp"
 #include "tests/arming/load_pocket.hpp"
 
 namespace ras {
@@ -43,6 +45,42 @@ TEST_F(AcCheckerTest, RunsOneCheckAtATimeAndOneForEachSnapshot) {
               testing::ElementsAre("ac"));
   EXPECT_FALSE(checker.start_check(snapshot, history));
   EXPECT_TRUE(checker.start_check(take_snapshot(), history));
+}
+
+TEST_F(AcCheckerTest, PausesForThreeTimesItsDurationOnceEverySliceIsOfThePresentTopology) {
+  const auto start_check = [&](Duration time, std::vector<std::uint32_t> open_generators = {}) {
+    GridSnapshot snapshot = make_nominal_snapshot(model);
+    snapshot.time = TimePoint{time};
+    return checker.start_check(
+        std::make_shared<GridSnapshot>(snapshot), history,
+        {std::make_shared<TablePlan>(TablePlan{.open_generators = std::move(open_generators)})});
+  };
+  // Each takes 3 s, and the pauses are 4 s.
+  for (Duration time = 44s; time <= 100s; time += 7s) {
+    checker.handle_result(start_check(time).value().run(1), TimePoint{time + 3s});
+    EXPECT_FALSE(start_check(time + 6s));
+  }
+  EXPECT_FALSE(start_check(111s));
+  checker.handle_result(start_check(112s).value().run(1), TimePoint{115s});
+  EXPECT_FALSE(start_check(116s));
+  checker.handle_result(start_check(117s, {0}).value().run(1), TimePoint{120s});
+  EXPECT_TRUE(start_check(124s, {0}));
+}
+
+TEST_F(AcCheckerTest, FollowerChecksEveryTableOfASmallGridAndEverySixthOfTheLargest) {
+  const auto count_checks = [&] {
+    TableCalculator calculator(model);
+    const auto snapshot = std::make_shared<const GridSnapshot>();
+    int count = 0;
+    for (int period = 0; period < 12; ++period) {
+      count += calculator.make_follower_table({snapshot, history}) ? 1 : 0;
+    }
+    return count;
+  };
+  EXPECT_EQ(count_checks(), 12);
+  model.contingencies.resize(1000);
+  model.branches.resize(16000);
+  EXPECT_EQ(count_checks(), 2);
 }
 
 TEST_F(AcCheckerTest, OtherSettingsOrAnotherLeaderKeepTheCorrectionAndDropTheClaim) {

@@ -1,3 +1,4 @@
+#include "controller/alarms/alarm_parameters.hpp"
 #include "tests/controller/controller_cluster.hpp"
 
 namespace ras {
@@ -9,7 +10,7 @@ class Alarms : public ControllerCluster {
     do_detectors_acknowledge = true;
     run_until_armed();
     silent_substations = {1};
-    run_for(AlarmManager::warm_up_time);
+    run_for(AlarmParameters::warm_up_time);
     ASSERT_EQ(execute(0, AcknowledgeAlarm{key}).status, CommandStatus::committed);
     run_for(500ms);
   }
@@ -40,7 +41,7 @@ TEST_F(Alarms, AcknowledgementSurvivesARollingRestart) {
 TEST_F(Alarms, RaisedTimeSurvivesARollingRestartUntilTheNextOccurrence) {
   const TimePoint raised_at = get_alarm(0).raised_at;
   restart_each_controller();
-  run_for(AlarmManager::warm_up_time);
+  run_for(AlarmParameters::warm_up_time);
   for (std::uint32_t index = 0; index < controller_count; ++index) {
     EXPECT_LT(std::chrono::abs(get_alarm(index).raised_at - raised_at), 1s) << index;
   }
@@ -253,7 +254,7 @@ TEST_F(Alarms, ReturningConditionStaysRaisedAsIntermittent) {
     EXPECT_TRUE(get_alarm(0).is_intermittent);
   }
   silent_substations = {};
-  run_for(5s + AlarmManager::chatter_window);
+  run_for(5s + AlarmParameters::chatter_window);
   EXPECT_FALSE(get_alarm(0).is_active);
 }
 

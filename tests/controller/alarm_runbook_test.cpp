@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "arming/reporting/arming_alarm.hpp"
+#include "arming/types/arming_alarm.hpp"
 #include "base/files.hpp"
-#include "controller/feed_item.hpp"
+#include "controller/types/feed_item.hpp"
 
 namespace ras {
 namespace {

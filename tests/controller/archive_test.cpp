@@ -4,6 +4,7 @@
 #include <sstream>
 
 #include "controller/api/archive_format.hpp"
+#include "controller/tracking/tracking_parameters.hpp"
 #include "tests/controller/controller_cluster.hpp"
 
 namespace ras {
@@ -65,7 +66,7 @@ TEST_F(Archive, UnarchivedRecordsSurviveSnapshotsAndRestarts) {
   open_targets(event);
   std::vector<nlohmann::json> expected_feeders(targets.begin(), targets.end());
   // A controller stores an event again while its registry has it.
-  run_for(EventRegistry::horizon + 2s);
+  run_for(TrackingParameters::event_horizon + 2s);
   open_targets(trip_contingency(find_large_contingency()));
   run_for(3s);
   expected_feeders.emplace_back(0);

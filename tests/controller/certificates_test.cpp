@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "controller/ticks.hpp"
+#include "controller/types/ticks.hpp"
 #include "tests/controller/controller_cluster.hpp"
 
 namespace ras {

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "arming/compute_table.hpp"
+#include "arming/calculation/compute_table.hpp"
 #include "controller/alarms/protection_state.hpp"
 #include "controller/alarms/what_if.hpp"
 #include "grid/detector_sites.hpp"

@@ -1,5 +1,6 @@
 // One loss is one event of the history, whatever the numbers and clocks of its reports.
 
+#include "controller/tracking/tracking_parameters.hpp"
 #include "grid/scheme_design.hpp"
 #include "scheme/protocol/event_time.hpp"
 #include "tests/controller/controller_cluster.hpp"
@@ -57,7 +58,7 @@ TEST_F(EventIdentity, StreamIsResetOnlyIfAnAnnouncedIdIsReplaced) {
     }
     send_to_controllers(get_detector(report.id), EventNotice{report});
   }
-  run_for(EventRegistry::horizon + 2s);
+  run_for(TrackingParameters::event_horizon + 2s);
   ASSERT_NE(get_history().find_event(stored.id), nullptr);
   EXPECT_EQ(nodes[get_follower()].record.feed_gap_count, 1);
   EXPECT_EQ(nodes[get_leader()].record.feed_gap_count, 0);

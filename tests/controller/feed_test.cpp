@@ -1,4 +1,4 @@
-#include "controller/feed.hpp"
+#include "controller/types/feed.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,3 +1,4 @@
+#include "controller/upgrade/upgrade_parameters.hpp"
 #include "grid/retirement.hpp"
 #include "tests/controller/controller_cluster.hpp"
 
@@ -9,7 +10,7 @@ using namespace testing;
 class FormatLevels : public ControllerCluster {
  protected:
   static constexpr NodeId late_node{Role::substation, 3};
-  static constexpr Duration soak_time = UpgradeCoordinator::soak_time;
+  static constexpr Duration soak_time = UpgradeParameters::soak_time;
 
   /// Every field node sends its heartbeats meanwhile.
   void run_with_field(Duration duration) {

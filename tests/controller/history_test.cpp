@@ -1,6 +1,7 @@
 // What the controllers have acknowledged stays as it is.
 
 #include "base/codec.hpp"
+#include "controller/tracking/tracking_parameters.hpp"
 #include "tests/controller/controller_cluster.hpp"
 
 namespace ras {
@@ -188,7 +189,7 @@ TEST_F(StoredHistory, TheFeedReportsAGapForAnEventThatIsTooOldToTrack) {
   const std::size_t earlier_count = follower.record.feed_gap_count;
   follower.is_cut_from_peers = follower.is_cut_from_field = true;
   store_large_event();
-  run_for(EventRegistry::horizon);
+  run_for(TrackingParameters::event_horizon);
   follower.is_cut_from_peers = follower.is_cut_from_field = false;
   run_for(5s);
   EXPECT_GT(follower.record.feed_gap_count, earlier_count);

@@ -43,7 +43,7 @@ class Leases : public ControllerCluster {
         Lease& held = held_leases[index];
         held = deaf_detectors.contains(index) ? held : lease;
         if (!silent_detectors.contains(index)) {
-          Heartbeat heartbeat{get_now(), {}, newest, committed_at};
+          Heartbeat heartbeat{get_now(), {}, newest, committed_at + rollout_time};
           heartbeat.acknowledged_lease = held.id;
           send_to_controllers({Role::detector, index}, heartbeat);
         }
@@ -68,6 +68,8 @@ class Leases : public ControllerCluster {
   TableId newest;
   TimePoint activation_time{};
   TimePoint committed_at{};
+  /// From the commit until the time of receipt that the detectors state.
+  Duration rollout_time = timing::push_pacing + timing::arrival_bound;
 };
 
 TEST_F(Leases, PreviousVersionIsRetiredAtTheActivation) {
@@ -91,6 +93,18 @@ TEST_F(Leases, SilentSiteKeepsEveryLiveVersionListedAndIsExcluded) {
 TEST_F(Leases, ChangeOfTheLoadActivatesATableWithinASecond) {
   EXPECT_LE(measure_time_to_correct_table(), 1s);
   EXPECT_GT(activation_time, committed_at + timing::push_pacing + timing::arrival_bound);
+}
+
+TEST_F(Leases, UrgentTableOnAFastNetworkActivatesBeforeTheFullLead) {
+  measure_time_to_correct_table();
+  EXPECT_LE(activation_time, committed_at + get_activation_lead() - 150ms);
+}
+
+TEST_F(Leases, UrgentTableOnThinLinksKeepsTheFullLead) {
+  rollout_time = 600ms;
+  run_detectors_for(2 * timing::table_period);
+  measure_time_to_correct_table();
+  EXPECT_GE(activation_time, committed_at + get_activation_lead() - 100ms);
 }
 
 TEST_F(Leases, LongSilentSiteDelaysNoUrgentTable) {

@@ -1,4 +1,4 @@
-#include "arming/compute_table.hpp"
+#include "arming/calculation/compute_table.hpp"
 #include "arming/local_default/compute_default.hpp"
 #include "arming/local_default/load_range.hpp"
 #include "tests/controller/controller_cluster.hpp"

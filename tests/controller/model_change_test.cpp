@@ -1,4 +1,4 @@
-#include "arming/model_conversion.hpp"
+#include "arming/estimation/model_conversion.hpp"
 #include "controller/api/historical_names.hpp"
 #include "grid/change/model_merge.hpp"
 #include "grid/change/node_equipment.hpp"

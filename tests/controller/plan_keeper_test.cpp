@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "arming/local_default/compute_default.hpp"
-#include "arming/table_plan.hpp"
+#include "arming/optimization/table_plan.hpp"
 #include "sim/physics/grid_generator.hpp"
 #include "tests/support/export_plants.hpp"
 

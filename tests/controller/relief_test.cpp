@@ -62,6 +62,27 @@ TEST_F(Relief, OverloadThatNeedsMoreThanACombinedEntryIsProposedToTheOperator) {
   expect_proposal(1.1 * entry_mw);
 }
 
+// The plant cannot send, so only the detector's report shows that the scheme has tripped the unit.
+TEST_F(Relief, CommandedLossWithNoTripRecordDoesNotRaiseTheBound) {
+  const double stepped_entry_mw = shed_after_load_step(10);
+  execute_orders_for(500ms);
+  ASSERT_EQ(get_history().events.size(), 1);
+  const EventRecord line_event = get_history().events.back()->record;
+  EventRecord unit_event{{largest, 1}, get_now(), line_event.table};
+  unit_event.commanded_by = line_event.id;
+  // The flows stay as they are, since the real loss of this supply would end the overload.
+  edit_sample = [&](PointSample& sample) {
+    if (sample.point == PointId{PointKind::generator, model.contingencies[largest].element}) {
+      sample.is_closed = false;
+      sample.value = 0;
+    }
+  };
+  send_to_controllers(get_detector(unit_event.id), EventNotice{unit_event});
+  execute_orders_for(5s);
+  EXPECT_GT(grid.get_max_loading_percent(), 100);
+  EXPECT_LE(shed_mw, 1.05 * stepped_entry_mw);
+}
+
 TEST_F(Relief, SettingAllowsReliefBeyondTheEntry) {
   change_settings([](Settings& settings) { settings.allows_relief_beyond_entry = true; });
   const double stepped_entry_mw = shed_after_load_step(10);
@@ -166,21 +187,38 @@ TEST_F(Relief, WithheldReliefIsReportedAtOnceAndShedAsTheFrequencyAllows) {
   EXPECT_LE(shed_mw, 1.05 * (entry_mw + get_history().events.back()->entry.withheld_mw));
 }
 
-TEST_F(Relief, HeldRestorationDoesNotCancelWithheldRelief) {
-  for (const ContingencyId line : list_armed_lines()) {
-    shed_for(line);
-    execute_orders_for(30ms);
-  }
-  execute_orders_for(4s);
-  // A restoration is refused while a trip order is live.
-  while (execute(get_leader(), RestoreFeeders{}).status != CommandStatus::committed) {
+class HeldRestoration : public Relief {
+ protected:
+  /// Returns once no relief is withheld any more.
+  void request_restoration_during_withheld_relief() {
+    for (const ContingencyId line : list_armed_lines()) {
+      shed_for(line);
+      execute_orders_for(30ms);
+    }
+    execute_orders_for(4s);
+    // A restoration is refused while a trip order is live.
+    while (execute(get_leader(), RestoreFeeders{}).status != CommandStatus::committed) {
+      ASSERT_GT(grid.get_max_loading_percent(), 100);
+      execute_orders_for(500ms);
+    }
     ASSERT_GT(grid.get_max_loading_percent(), 100);
-    execute_orders_for(500ms);
+    for (int second = 0; second < 120 && has_alarm(0, alarm_names::relief_withheld); ++second) {
+      execute_orders_for(1s);
+    }
   }
-  ASSERT_GT(grid.get_max_loading_percent(), 100);
-  for (int second = 0; second < 120 && has_alarm(0, alarm_names::relief_withheld); ++second) {
-    execute_orders_for(1s);
-  }
+};
+
+TEST_F(HeldRestoration, DoesNotCancelWithheldRelief) {
+  std::destroy_at(&grid);
+  std::construct_at(&grid, model, sim::SimulationOptions{.load_drift_percent_per_s = 0}, get_now());
+  run_for(4s);
+  request_restoration_during_withheld_relief();
+  execute_orders_for(500ms);
+  EXPECT_LE(grid.get_max_loading_percent(), 100);
+}
+
+TEST_F(HeldRestoration, DoesNotCancelWithheldReliefWhileTheLoadDrifts) {
+  request_restoration_during_withheld_relief();
   // The drift can take a branch to its rating just then, and the loop needs a second for that.
   execute_orders_for(500ms);
   EXPECT_LE(grid.get_max_loading_percent(), 100.1);

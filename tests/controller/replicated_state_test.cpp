@@ -1,6 +1,7 @@
-#include "arming/compute_table.hpp"
+#include "arming/calculation/compute_table.hpp"
 #include "arming/local_default/compute_default.hpp"
 #include "base/errors.hpp"
+#include "controller/state/migration.hpp"
 #include "scheme/protocol/episode_entry.hpp"
 #include "tests/controller/controller_cluster.hpp"
 
@@ -280,6 +281,37 @@ TEST(ReplicatedState, SecondMakeupForTheSameDeficitIsVoid) {
   EXPECT_TRUE(commit_order(4).makeup);
   EXPECT_FALSE(commit_order(5).makeup);
   EXPECT_THAT(state.get_history().events[0]->makeup_feeders, ElementsAre(2, 4));
+}
+
+TEST(Migration, FirstReleaseTableGetsThatReleasesTiming) {
+  ReplicatedState state = make_state();
+  CommitTable table = make_table(1, 0s);
+  table.episode_timing.reset();
+  const LogCommand migrated = migrate_command(table, state.get_history(), {}).value();
+  EXPECT_EQ(std::get<CommitTable>(migrated).episode_timing.value().table_life, 10s);
+  EXPECT_FALSE(migrate_command(migrated, state.get_history(), {}));
+}
+
+TEST(Migration, FirstReleaseMakeupFollowsAnyOrderAndKeepsTheShedRevision) {
+  ReplicatedState state = make_state();
+  const CommitTable table = make_table(1, 0s);
+  const EventRecord event = make_event(0, table, 2s);
+  state.apply_command(table);
+  state.apply_command(RecordTrips{{event}});
+  const auto make_makeup = [&](std::uint64_t feeder_count, FeederId feeder) {
+    return CommitMakeup{
+        .expected_feeder_count = feeder_count,
+        .order = {.feeders = {feeder}, .issued_at = event.detected_at, .event = event}};
+  };
+  EXPECT_TRUE(state.apply_command(make_makeup(0, 2)).makeup);
+  EXPECT_TRUE(state.apply_command(make_makeup(1, 3)).makeup);
+  EXPECT_EQ(state.get_orders().shed_revision, 0U);
+
+  CommitMakeup current = make_makeup(0, 4);
+  current.previous_order_at = event.detected_at;
+  EXPECT_FALSE(migrate_command(current, state.get_history(), event.detected_at));
+  EXPECT_TRUE(state.apply_command(current).makeup);
+  EXPECT_EQ(state.get_orders().shed_revision, 1U);
 }
 
 TEST(ReplicatedState, OpeningAfterManyFailuresIsStoredBeforeItCountsAsCommitted) {

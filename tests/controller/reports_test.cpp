@@ -1,6 +1,7 @@
 #include "scheme/protocol/target_bitmap.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "tests/controller/controller_cluster.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -451,6 +452,23 @@ TEST_F(Reports, ReportWithNoTableIsStoredUnchangedWithTheActiveVersionsEntry) {
   run_for(300ms);
   EXPECT_EQ(get_history().find_event(event.id)->record, event);
   EXPECT_EQ(get_history().find_event(event.id)->entry.table, active);
+}
+
+// The twin has no table, and every copy of the preferred report within the hold is lost.
+TEST_F(Reports, TargetsAreReportedOnTimeIfOnlyAReportOnARosterArrivesWithinTheHold) {
+  run_for(2s);
+  const EventRecord preferred{{find_large_contingency(), 1},
+                              get_now(),
+                              get_history().find_active_table(get_now())->image.id,
+                              timing::arrival_bound};
+  EventRecord other = preferred;
+  other.table = {};
+  other.default_start = DefaultStart{.roster_start = RosterStart{}};
+  send_to_controllers(get_detector(other.id), EventNotice{other});
+  run_for(120ms);
+  send_to_controllers(get_detector(preferred.id), EventNotice{preferred});
+  run_for(30ms);
+  EXPECT_KNOWN_BUG(!nodes[0].record.get_statuses(preferred.id).empty());
 }
 
 TEST_F(Reports, ReportWithNoTableTakesTheVersionThatItsTripsName) {

@@ -1,6 +1,7 @@
 // The life cycle of a restoration, and the feeders that close only by name.
 
 #include "controller/commands/pickup_bounds.hpp"
+#include "controller/commands/restoration_preview.hpp"
 #include "tests/controller/restoration_fixture.hpp"
 
 namespace ras {
@@ -32,6 +33,54 @@ class RestorationCommands : public Restorations {
 
   static constexpr OpeningId opening_id = 41;
 };
+
+TEST_F(RestorationCommands, ASelectionByMwClosesOnlyItsFeedersAndNoMoreLoadThanAsked) {
+  const std::vector<FeederId> feeders = execute(get_leader(), ShedManually{100, 0}).feeders;
+  execute_orders_for(20s);
+  const auto view = get_view(get_follower());
+  const RestorationPreview preview(model, *view);
+  ASSERT_EQ(preview.get_feeders().size(), feeders.size());
+  EXPECT_GT(preview.get_reserve().value().reserve_mw, 100);
+  std::set<FeederId> selected;
+  for (const ShedFeeder* const shed : preview.select_feeders(std::nullopt, 40)) {
+    selected.insert(shed->opening.feeder);
+  }
+  start_command(RestoreFeeders{.selected_feeders = {selected.begin(), selected.end()}});
+  execute_orders_for(20s);
+  EXPECT_EQ(get_outcome().state, CommandState::completed);
+  double closed_mw = 0;
+  for (const FeederId feeder : feeders) {
+    EXPECT_EQ(grid.is_feeder_closed(feeder), selected.contains(feeder)) << feeder;
+    closed_mw += grid.is_feeder_closed(feeder) ? grid.get_feeder_load_mw(feeder) : 0;
+  }
+  EXPECT_LT(closed_mw, 40.4);
+  for (const ShedFeeder& shed : preview.get_feeders()) {
+    EXPECT_TRUE(selected.contains(shed.opening.feeder) || closed_mw + shed.load_mw > 39.6);
+  }
+}
+
+TEST_F(RestorationCommands, SelectingAnUnprovenFeederIsNoConfirmation) {
+  const FeederId feeder = shed_unproven_feeder();
+  const auto view = get_view(get_follower());
+  const RestorationPreview preview(model, *view);
+  for (const ShedFeeder* const shed : preview.select_feeders(std::nullopt, 1000)) {
+    EXPECT_NE(shed->opening.feeder, feeder);
+  }
+  start_command(RestoreFeeders{.selected_feeders = {feeder}});
+  execute_orders_for(20s);
+  EXPECT_THAT(get_ordered_feeders(BreakerAction::close), IsEmpty());
+  EXPECT_THAT(get_outcome().unproven_feeders, ElementsAre(feeder));
+}
+
+TEST_F(RestorationCommands, ASelectionWithAFeederThatIsNotShedClosesNothing) {
+  const std::vector<FeederId> feeders = shed_manually();
+  const FeederId other = std::ranges::count(feeders, 0) == 0 ? 0 : feeders.back() + 1;
+  const RestoreFeeders restoration{
+      .selected_feeders = {std::min(feeders[0], other), std::max(feeders[0], other)}};
+  EXPECT_EQ(execute(get_follower(), restoration).status, CommandStatus::refused);
+  // A leader of the previous release would ignore the selection, and restore every feeder.
+  EXPECT_EQ(get_required_format_level(OperatorCommand(restoration)), FormatLevel::level_1);
+}
 
 TEST_F(RestorationCommands, RestorationWaitsUntilItsExpiryAndClosesNothingAfterItHasFailed) {
   const std::vector<FeederId> feeders = start_waiting_restoration();

@@ -1,6 +1,6 @@
 // A retired site's events are reported only while a table from before its retirement is in use.
 
-#include "arming/model_conversion.hpp"
+#include "arming/estimation/model_conversion.hpp"
 #include "grid/change/model_merge.hpp"
 #include "grid/detector_sites.hpp"
 #include "tests/controller/controller_cluster.hpp"

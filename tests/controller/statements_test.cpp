@@ -45,6 +45,55 @@ TEST_F(Statements, BothDetectorsReportsAreStoredOnceWithTheirOwnIds) {
   EXPECT_EQ(get_history().find_alias(second.id), get_event());
 }
 
+TEST_F(Statements, SlowCommitPutsEachSelectionInTheLogOnce) {
+  event = trip_contingency(find_large_contingency(), timing::arrival_bound);
+  run_for(400ms);
+  const std::uint32_t leader = get_leader();
+  // Statuses still pass, but no full fragment of the log does.
+  is_peer_message_lost = [](const Message& message) {
+    const auto* const packet = std::get_if<PeerPacket>(&message);
+    return packet != nullptr && packet->payload.size() > 1000;
+  };
+  run_for(timing::table_period);
+  for (int repeat_index = 0; repeat_index < 5; ++repeat_index) {
+    for (SubstationId substation = 0; substation < model.substations.size(); ++substation) {
+      send_statement(substation, Selection{event, event.table.version});
+    }
+    run_for(1s);
+  }
+  ASSERT_THAT(get_event()->selections, IsEmpty());
+  is_peer_message_lost = [](const Message&) { return false; };
+  run_for(3s);
+  ASSERT_EQ(get_leader(), leader);
+  ASSERT_THAT(get_event()->selections,
+              ElementsAre(Field(&SelectionGroup::substations, SizeIs(model.substations.size()))));
+
+  std::size_t selection_count = 0;
+  for (const raft::Entry& entry : nodes[leader].disk.entries) {
+    const LogCommand command =
+        entry.payload->empty() ? LogCommand{} : decode_log_command(*entry.payload);
+    if (const auto* const records = std::get_if<RecordTrips>(&command)) {
+      selection_count +=
+          std::ranges::count(records->statements, Role::substation,
+                             [](const NodeStatement& stated) { return stated.node.role; });
+    }
+  }
+  EXPECT_EQ(selection_count, model.substations.size());
+}
+
+TEST_F(Statements, SelectionsOfOneReportTakeAFewBytesEachInTheLog) {
+  const Selection selection{make_held_report({.version = 7}), 7};
+  RecordTrips records;
+  for (SubstationId substation = 0; substation < 500; ++substation) {
+    records.statements.push_back({{Role::substation, substation}, selection});
+  }
+  Bytes payload = encode_log_command(records, FormatLevel::level_1);
+  EXPECT_LT(payload.size(), 4 * records.statements.size());
+  EXPECT_EQ(encode(decode_log_command(payload)), encode(LogCommand(records)));
+  payload.pop_back();
+  EXPECT_FALSE(is_log_command(payload));
+}
+
 TEST_F(Statements, SelectionIsAcknowledgedOnlyOnceItIsCommitted) {
   event = trip_contingency(find_large_contingency());
   const Selection selection{event, event.table.version, {}, {{targets[0], EarlierPosition::open}}};

@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
-#include "arming/compute_table.hpp"
+#include "arming/calculation/compute_table.hpp"
 #include "controller/api/archive_format.hpp"
 #include "controller/sender_checks.hpp"
 #include "tests/controller/controller_cluster.hpp"

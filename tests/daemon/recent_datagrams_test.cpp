@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "field/daemon/field_daemon_parameters.hpp"
+
 namespace ras {
 namespace {
 
@@ -12,7 +14,7 @@ TEST(RecentDatagrams, RecognizesOnlyIdenticalBytesAndOnlyForAWhile) {
   EXPECT_FALSE(recent.contains(fingerprint, 1s));
   recent.add(fingerprint, 1s);
   EXPECT_TRUE(recent.contains(recent.compute_fingerprint(datagram), 1s + 160ms));
-  EXPECT_FALSE(recent.contains(fingerprint, 1s + RecentDatagrams::retention));
+  EXPECT_FALSE(recent.contains(fingerprint, 1s + FieldDaemonParameters::datagram_retention));
   datagram[64] ^= 1;
   EXPECT_FALSE(recent.contains(recent.compute_fingerprint(datagram), 1s));
 }

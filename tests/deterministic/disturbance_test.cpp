@@ -4,6 +4,8 @@
 
 #include "base/errors.hpp"
 #include "sim/deterministic/scenario_generator.hpp"
+#include "sim/physics/grid_generator.hpp"
+#include "sim/scenario/commissioned_scheme.hpp"
 #include "tests/deterministic/small_scenario.hpp"
 #include "tests/support/known_bugs.hpp"
 
@@ -76,6 +78,47 @@ TEST(Disturbance, ImportThatReturnsAfterTheRecloseWindowCausesNoOverfrequency) {
   {at_s = 1, action = "trip", contingencies = [0], mode = "blocked"},
   {at_s = 25, action = "return_supply", contingencies = [0], ramp_s = 2})");
   EXPECT_KNOWN_BUG(run.findings.physical_outcome.max_frequency_hz <= 51.5);
+}
+
+TEST(Disturbance, LongerRecloseWindowCoversAnImportThatReturnsLate) {
+  Scenario scenario = parse_scenario(R"(
+duration_s = 85
+system = {controllers = 3, telemetry_per_s = 1000}
+step = [
+  {at_s = 1, action = "trip", contingencies = [0], mode = "blocked"},
+  {at_s = 75, action = "return_supply", contingencies = [0], ramp_s = 2},
+])");
+  const GridModel model = generate_grid({20, 2, 100, 10}, 1);
+  Settings settings = make_default_settings(model);
+  settings.overfrequency_reclose_s = 3600;
+  scenario.scheme = std::make_shared<const CommissionedScheme>(CommissionedScheme{model, settings});
+  const SimulatedRun run = simulate_scenario(scenario);
+  EXPECT_GT(run.findings.physical_outcome.max_frequency_hz, 50.5);
+  EXPECT_LE(run.findings.physical_outcome.max_frequency_hz, 51.5);
+  EXPECT_THAT(run.findings.violations, testing::IsEmpty());
+}
+
+TEST(Disturbance, ImportThatReturnsInOneStepOnSlowMetersCausesNoOverfrequency) {
+  const SimulatedRun run = simulate_disturbance(28, R"(
+  {at_s = 0, action = "set_meters", frequency_filter_ms = 500, frequency_noise_hz = 0.002},
+  {at_s = 1, action = "trip", contingencies = [0], mode = "blocked"},
+  {at_s = 18, action = "return_supply", contingencies = [0]})");
+  EXPECT_LE(run.findings.physical_outcome.max_frequency_hz, 51.5);
+  EXPECT_THAT(run.findings.violations, testing::IsEmpty());
+}
+
+TEST(Disturbance, SupplyThatTripsAgainJustAfterALateReturnNeedsNoReclose) {
+  bool has_reclose = false;
+  for (const double trip_s : {14.7, 15.2, 15.7, 16.2}) {
+    SimulatedRun run = simulate_disturbance(22, fmt::format(R"(
+  {{at_s = 0, action = "set_meters", frequency_filter_ms = 200}},
+  {{at_s = 1, action = "trip", contingencies = [1], mode = "blocked"}},
+  {{at_s = 12.7, action = "return_supply", contingencies = [1]}},
+  {{at_s = {}, action = "trip", contingencies = [1], mode = "blocked"}})",
+                                                            trip_s));
+    has_reclose |= run.findings.rules["P9 no reclose"].violated > 0;
+  }
+  EXPECT_KNOWN_BUG(!has_reclose);
 }
 
 TEST(Disturbance, LineCannotRunDown) {

@@ -5,8 +5,8 @@
 namespace ras::sim::deterministic {
 namespace {
 
-class ForwardedPushTest : public testing::Test {
- protected:
+class ForwardedPush {
+ public:
   static constexpr std::size_t table_count = 3;
 
   struct Counts {
@@ -15,6 +15,24 @@ class ForwardedPushTest : public testing::Test {
     /// Of heartbeats whose newest table is older than the previous period's.
     std::size_t outdated_count = 0;
   };
+
+  explicit ForwardedPush(int loss_percent = 1, int seed = 1)
+      : scenario(parse_scenario(R"(
+      duration_s = 1
+      grid = { substations = 160, zones = 16, feeders = 480, contingencies = 30 }
+      system = { controllers = 3, telemetry_per_s = 1000 }
+      network.multicast = false
+      network.loss_percent = )" +
+                                std::to_string(loss_percent) +
+                                "\nseed = " + std::to_string(seed))) {
+    world.scheduler.run_until(world.get_time() + 4 * timing::table_period);
+  }
+
+  void kill_every_detector_a() {
+    for (std::uint32_t index = 0; index < world.plan.detector_count; index += 2) {
+      world.get_process({Role::detector, index}).kill();
+    }
+  }
 
   Counts count_messages() {
     Counts counts;
@@ -33,32 +51,43 @@ class ForwardedPushTest : public testing::Test {
     return counts;
   }
 
-  void SetUp() override { world.scheduler.run_until(world.get_time() + 4 * timing::table_period); }
-
-  const Scenario scenario = parse_scenario(R"(
-      duration_s = 1
-      grid = { substations = 160, zones = 16, feeders = 480, contingencies = 30 }
-      system = { controllers = 3, telemetry_per_s = 1000 }
-      network = { multicast = false })");
+  const Scenario scenario;
   World world{scenario, false};
 };
 
-TEST_F(ForwardedPushTest, ArrivesWithNoRepairEvenIfItIsLate) {
+TEST(ForwardedPushTest, ArrivesWithNoRepairEvenIfItIsLate) {
+  ForwardedPush push;
   for (const Duration computation_time : {100ms, 1100ms}) {
-    world.computation_time = computation_time;
-    const Counts counts = count_messages();
+    push.world.computation_time = computation_time;
+    const auto counts = push.count_messages();
     EXPECT_GT(counts.relay_count, 0);
-    EXPECT_LE(counts.repair_count, world.plan.get_node_count() / 4);
+    EXPECT_LE(counts.repair_count, push.world.plan.get_node_count() / 4);
     EXPECT_EQ(counts.outdated_count, 0);
   }
 }
 
-TEST_F(ForwardedPushTest, ArrivesWithNoRepairWhenEveryDetectorAHasJustDied) {
-  for (std::uint32_t index = 0; index < world.plan.detector_count; index += 2) {
-    world.get_process({Role::detector, index}).kill();
+// Each block then has one copy, and one lost relay makes all of its 52 recipients repair it.
+TEST(ForwardedPushTest, NeedsFewRepairsWhenEveryDetectorAHasJustDied) {
+  std::size_t repair_count = 0;
+  std::size_t delivery_count = 0;
+  for (int seed = 1; seed <= 8; ++seed) {
+    ForwardedPush push(1, seed);
+    push.kill_every_detector_a();
+    const auto counts = push.count_messages();
+    EXPECT_EQ(counts.outdated_count, 0) << "seed " << seed;
+    repair_count += counts.repair_count;
+    delivery_count += ForwardedPush::table_count * push.world.plan.get_node_count();
   }
-  const Counts counts = count_messages();
-  EXPECT_LE(counts.repair_count, world.plan.get_node_count() / 4);
+  EXPECT_LE(repair_count, delivery_count / 4);
+  RecordProperty("repair_count", static_cast<int>(repair_count));
+}
+
+TEST(ForwardedPushTest, NeedsNoRepairWithoutLossWhenEveryDetectorAHasJustDied) {
+  ForwardedPush push(0);
+  push.kill_every_detector_a();
+  const auto counts = push.count_messages();
+  EXPECT_GT(counts.relay_count, 0);
+  EXPECT_EQ(counts.repair_count, 0);
   EXPECT_EQ(counts.outdated_count, 0);
 }
 

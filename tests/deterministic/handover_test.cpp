@@ -92,10 +92,11 @@ seed = 5
 step = [
   {at_s = 3.36, action = "step_load", percent = -15},
   {at_s = 3.57, action = "trip", contingencies = [5]},
-  {at_s = 5, action = "trip", contingencies = [0]},
+  {at_s = 4.8, action = "trip", contingencies = [0]},
   {at_s = 6.97, action = "trip", contingencies = [8]},
 ])");
   const auto& episodes = run.records["episodes"];
+  ASSERT_EQ(episodes.at(0).at("event_ids").size(), 2) << "both losses must use the first table";
   ASSERT_EQ(episodes.at(1).at("prefix_feeders").front(), episodes[1].at("prefix_feeders").back());
   const double entry_mw = episodes[0].at("entry_mw");
   EXPECT_LE(sum_shed_mw(run, "table") + sum_shed_mw(run, "makeup"), 1.05 * entry_mw);

@@ -26,10 +26,7 @@ bool is_rule_kept(std::string_view rule_name, std::string_view text) {
   for (int attempt = 0; attempt < attempt_count; ++attempt) {
     SimulatedRun run = simulate_scenario(scenario);
     EXPECT_GT(run.findings.rules[rule_name].checked, 0);
-    // Load that a crew has closed again was interrupted all the same.
-    if (const auto& rule = run.findings.rules[rule_name];
-        rule.violated > 0 ||
-        rule.excused.contains("an earlier version's shed had been closed by hand")) {
+    if (run.findings.rules[rule_name].violated > 0) {
       return false;
     }
     for (Step& step : scenario.steps) {
@@ -47,19 +44,22 @@ system = {{controllers = 3, telemetry_per_s = 1000}}
                                                     text));
 }
 
-TEST(KnownSeed, ReturnThatNoNodeReportsDoesNotRaiseTheBoundOfRelief) {
-  EXPECT_KNOWN_BUG(is_rule_kept("P5 relief bound", R"(
-grid = {substations = 20, zones = 2, feeders = 100, contingencies = 10}
-system = {controllers = 3, telemetry_per_s = 1000}
-duration_s = 14
-seed = 11
-step = [
-  {at_s = 3, action = "trip", contingencies = [1]},
-  {at_s = 6, action = "close_by_hand"},
-  {at_s = 6, action = "kill", nodes = "substations:50%"},
-  {at_s = 9, action = "step_load", percent = 15},
-  {at_s = 9, action = "trip", contingencies = [7]},
-])"));
+// These four are not reduced to their steps, so any change of the messages needs new seeds.
+
+TEST(KnownSeed, HeldTripsAfterAStepOfTheLoadOpenOnlyTheirEntry) {
+  EXPECT_KNOWN_BUG(is_shed_bounded(630057, FaultMix::focused, "P8 selected feeder"));
+}
+
+TEST(KnownSeed, LossJustBeforeItsDetectorsRestartIsStoredOnce) {
+  EXPECT_KNOWN_BUG(is_shed_bounded(630011, FaultMix::focused, "P4 one event"));
+}
+
+TEST(KnownSeed, UnitsOwnLossInAStormIsNotStoredAsCommanded) {
+  EXPECT_KNOWN_BUG(is_shed_bounded(620045, FaultMix::units, "P7 true cause"));
+}
+
+TEST(KnownSeed, UnitThatOpensDuringAnotherLossStaysWithinItsEntry) {
+  EXPECT_KNOWN_BUG(is_shed_bounded(620038, FaultMix::units, "P5 generation excess"));
 }
 
 TEST(KnownSeed, SupplyThatTripsAgainJustAfterItsReturnNeedsNoReclose) {
@@ -80,7 +80,7 @@ step = [
     max_frequency_hz =
         std::max(max_frequency_hz, run.findings.physical_outcome.max_frequency_hz.value());
   }
-  EXPECT_KNOWN_BUG(max_frequency_hz < 51);
+  EXPECT_LT(max_frequency_hz, 51);
 }
 
 TEST(KnownSeed, MakeupForTwoLateReportsUsesTheStoredVersion) {
@@ -141,6 +141,31 @@ step = [
   {at_s = 8.81, action = "heal"},
   {at_s = 9.9915, action = "trip", contingencies = [3], mode = "both_ends"},
   {at_s = 10.044, action = "trip", contingencies = [6], mode = "to_end"},
+])"));
+}
+
+// There is no fault. The line opens 45 MW of relief on one table, and the next table needs 23 MW.
+TEST(KnownSeed, StormThatMovesToANewTableStaysWithinItsEntry) {
+  EXPECT_KNOWN_BUG(is_shed_bounded(R"(
+duration_s = 11
+seed = 2
+step = [
+  {at_s = 1, action = "set_settings", zone_priorities = "reverse"},
+  {at_s = 4.44, action = "trip", contingencies = [3, 2, 8, 5, 4], offsets_ms = [0, 750, 1360, 1820, 2510]},
+])"));
+}
+
+// The controllers hear neither the trips nor the return of the unit. They measure only that the
+// targets' load is connected.
+TEST(KnownSeed, UnheardTargetsThatACrewClosesAtOnceGetNoMakeup) {
+  EXPECT_KNOWN_BUG(is_shed_bounded(R"(
+duration_s = 9
+step = [
+  {at_s = 2.95, action = "partition", nodes = "substations", from = "controllers", one_way = true},
+  {at_s = 3, action = "trip", contingencies = [1]},
+  {at_s = 3.3, action = "heal"},
+  {at_s = 3.3, action = "partition", nodes = ["substation:0", "substation:1", "substation:8", "substation:9", "detectors"], from = "controllers", one_way = true},
+  {at_s = 3.5, action = "close_by_hand"},
 ])"));
 }
 

@@ -249,5 +249,59 @@ TEST(Relief, StaysWithinTheEntryInARandomScenario) {
   EXPECT_GT(run.findings.rules["P5 upper bound"].checked, 0);
 }
 
+// The loop sheds in both zones while the controllers are cut off, and they then hear only one.
+TEST(Replacement, CountsTheFrequencyLoopsTripsInASilentZone) {
+  SimulatedRun run = simulate_small_scenario(R"(
+duration_s = 9
+seed = 2
+step = [
+  {at_s = 1, action = "jam_breakers", feeders = [0, 1, 2, 3, 4, 5, 6, 8, 9, 10, 12, 13, 14]},
+  {at_s = 2.9, action = "partition", nodes = ["controllers"], from = ["zone:1"]},
+  {at_s = 2.95, action = "partition", nodes = ["controllers"], from = ["zone:0"]},
+  {at_s = 3, action = "trip", contingencies = [0]},
+  {at_s = 4.4, action = "heal"},
+  {at_s = 4.4, action = "partition", nodes = ["controllers"], from = ["zone:1"]},
+])");
+  EXPECT_TRUE(run.findings.physical_outcome.is_secure());
+  EXPECT_KNOWN_BUG(run.findings.rules["P5 make-up bound"].violated == 0);
+}
+
+TEST(Relief, ReturnThatOnlyTheRelaysShowDoesNotRaiseALaterBound) {
+  for (const int loss_s : {8, 9}) {
+    SimulatedRun run = simulate_small_scenario(fmt::format(R"(
+duration_s = 14
+seed = 11
+step = [
+  {{at_s = 3, action = "trip", contingencies = [1]}},
+  {{at_s = 6, action = "close_by_hand"}},
+  {{at_s = 6, action = "kill", nodes = "substations:50%"}},
+  {{at_s = {0}, action = "step_load", percent = 15}},
+  {{at_s = {0}, action = "trip", contingencies = [7]}},
+])",
+                                                           loss_s));
+    EXPECT_TRUE(has_raised_alarm(run, "overload_unrelieved"));
+    EXPECT_THAT(run.findings.violations, testing::IsEmpty());
+  }
+}
+
+// The unit's deficit brings the loop to its pickup just as the lines' overload is confirmed.
+TEST(Relief, LeavesAnUnreportedDeficitToTheFrequencyLoop) {
+  for (const auto& [seed, lines_s, unit_s] :
+       {std::tuple(34, 4.058, 3.897), std::tuple(60, 3.616, 3.631)}) {
+    SimulatedRun run = simulate_small_scenario(fmt::format(R"(
+seed = {}
+duration_s = 13
+step = [
+  {{at_s = 3.3, action = "kill", nodes = "detectors"}},
+  {{at_s = {}, action = "trip", contingencies = [7, 8, 9]}},
+  {{at_s = {}, action = "trip", contingencies = [1]}},
+])",
+                                                           seed, lines_s, unit_s));
+    EXPECT_GT(run.findings.physical_outcome.shed_mw["relief"], 0);
+    EXPECT_GT(run.findings.physical_outcome.shed_mw["frequency_loop"], 0);
+    EXPECT_THAT(run.findings.violations, testing::IsEmpty());
+  }
+}
+
 }  // namespace
 }  // namespace ras::sim::deterministic

@@ -24,8 +24,9 @@ step = [
 }
 
 TEST(Restoration, OneAcceptedRequestClosesEveryFeederDespitePacketLoss) {
+  // The steps take about 23 s, and the end of the run would end the restoration.
   auto result = simulate_scenario(parse_scenario(R"(
-duration_s = 30
+duration_s = 45
 grid = {substations = 60, zones = 6, feeders = 300, contingencies = 20}
 system = {telemetry_per_s = 1500}
 step = [
@@ -39,6 +40,10 @@ step = [
   }
   EXPECT_GT(counts["trip"], 0);
   EXPECT_EQ(counts["close"], counts["trip"]);
+  // The loss of packets can add a step or two.
+  EXPECT_LT(result.records["breakers"].back().at("time_us").get<std::int64_t>() -
+                result.records["steps"].at(1).at("time_us").get<std::int64_t>(),
+            28'000'000);
 }
 
 TEST(Restoration, OperationCountersProveTheTripsAfterACrashOfEverySubstation) {

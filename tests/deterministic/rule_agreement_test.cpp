@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
-#include "arming/compute_table.hpp"
+#include "arming/calculation/compute_table.hpp"
 #include "arming/reporting/table_json.hpp"
 #include "grid/trippable_units.hpp"
 #include "scheme/protocol/episode_entry.hpp"
@@ -69,7 +69,7 @@ TEST(RuleAgreement, HoldsForStepsWitnessesAndManualSheds) {
 TEST(RuleAgreement, HoldsForMonitoredUnitsAndThoseBehindARadialLine) {
   GridModel model = sim::generate_grid({60, 4, 300, 15, 0, 3}, 1);
   register_units({true, 200}, model);
-  expect_agreement(model, {0, 15, 18, 20, 23, 26});
+  expect_agreement(model, {0, 15, 16, 18, 20, 23, 24, 26});
 }
 
 }  // namespace

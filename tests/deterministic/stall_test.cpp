@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "sim/deterministic/simulation.hpp"
+#include "tests/deterministic/small_scenario.hpp"
 
 namespace ras::sim::deterministic {
 namespace {
@@ -30,6 +30,34 @@ step = [
     }
     EXPECT_THAT(versions, testing::SizeIs(1)) << pause_at_s;
   }
+}
+
+// The table changes between the two events. A substation that hears the second one first trips
+// early, and is then paused until both have expired.
+TEST(Stall, SubstationsPausedAfterAnEarlyTripRecordTheVersionThatWins) {
+  int early_run_count = 0;
+  for (int seed = 1; seed <= 12; ++seed) {
+    SimulatedRun run = simulate_small_scenario(fmt::format(R"(
+duration_s = 7
+seed = {}
+network = {{delay_ms = [5, 80], extreme_delay_percent = 100, loss_percent = 0}}
+step = [
+  {{at_s = 3.985, action = "trip", contingencies = [1, 0], offsets_ms = [0, 25]}},
+  {{at_s = 4.03, action = "pause", nodes = "substations"}},
+  {{at_s = 4.6, action = "resume", nodes = "down"}},
+])",
+                                                           seed));
+    const nlohmann::json& version = run.records["episodes"].at(0).at("version");
+    early_run_count += std::ranges::any_of(run.records["breakers"],
+                                           [&](const auto& trip) {
+                                             return trip.value("cause", "") == "table" &&
+                                                    trip.at("version") != version;
+                                           })
+                           ? 1
+                           : 0;
+    EXPECT_FALSE(has_raised_alarm(run, "mixed_versions")) << seed;
+  }
+  EXPECT_GT(early_run_count, 0);
 }
 
 }  // namespace

@@ -4,8 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/deterministic/scenario_generator.hpp"
-#include "sim/deterministic/simulation.hpp"
-#include "tests/support/known_bugs.hpp"
+#include "tests/deterministic/small_scenario.hpp"
 
 namespace ras::sim::deterministic {
 namespace {
@@ -51,7 +50,20 @@ void expect_no_stage(SimulatedRun& run) {
   }
 }
 
-// A noisy import reports its return, which ends the first restoration.
+TEST(SteppedRestoration, ContinuesAfterASupplysRecoveryStep) {
+  SimulatedRun run = simulate_small_scenario(R"(
+duration_s = 30
+step = [
+  {at_s = 1, action = "trip", contingencies = [1], mode = "blocked"},
+  {at_s = 5, action = "return_supply", contingencies = [1]},
+  {at_s = 5.4, action = "restore", repeat = false},
+])");
+  ASSERT_EQ(run.records["detections"].size(), 2);
+  ASSERT_GT(run.records["detections"][1].at("remaining_mw"), 0);
+  EXPECT_EQ(count_operations(run, "command", "close"), count_operations(run, "command", "trip"));
+  expect_no_stage(run);
+}
+
 TEST(SteppedRestoration, SwingDoesNotEnlargeTheSteps) {
   for (const double period_s : {0.8, 1.7, 3.3}) {
     SCOPED_TRACE(period_s);
@@ -85,10 +97,12 @@ step = [
   };
   SimulatedRun restoration = simulate_losses(22, "");
   double previous_s = 0;
+  int tried_step_count = 0;
   for (const double close_s : list_close_times_s(restoration)) {
     if (close_s < std::exchange(previous_s, close_s) + 1 || close_s > 21) {
       continue;
     }
+    ++tried_step_count;
     SimulatedRun run = simulate_losses(
         close_s + 8, fmt::format(R"({{at_s = {}, action = "trip", contingencies = [4, 5, 6]}})",
                                  close_s + 0.05));
@@ -96,12 +110,17 @@ step = [
       return true;
     }
   }
+  EXPECT_GT(tried_step_count, 0);
   return false;
 }
 
-TEST(SteppedRestoration, UnitsWithFrozenMetersThatTripDuringAStepNeedNoReclose) {
-  EXPECT_KNOWN_BUG(!is_reclose_needed_after_a_step(8));
+class FrozenUnitMeters : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(FrozenUnitMeters, UnitsThatTripDuringAStepNeedNoReclose) {
+  EXPECT_FALSE(is_reclose_needed_after_a_step(GetParam()));
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FrozenUnitMeters, testing::Range<std::uint64_t>(5, 11));
 
 // A step is about 30 MW, which the cold-load pickup of a feeder of over 20 MW soon exceeds.
 TEST(SteppedRestoration, OneRequestClosesEveryFeederThatFitsAStepAndTripsNoStage) {

@@ -7,6 +7,7 @@
 #include "sim/physics/grid_generator.hpp"
 #include "sim/scenario/commissioned_scheme.hpp"
 #include "tests/deterministic/small_scenario.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras::sim::deterministic {
 namespace {
@@ -44,6 +45,13 @@ class UnitControl : public testing::Test {
     std::ranges::find(model.trippable_units, unit, &TrippableUnit::generator)->cost = cost;
   }
 
+  /// Each is then 18% larger than the preferred one.
+  void enlarge_other_units() {
+    for (const UnitId unit : plant.units) {
+      model.generators[get_generator_index(unit)].output_mw += unit == plant.units[1] ? -0.6 : 0.2;
+    }
+  }
+
   /// In steps, {line} is the plant's first circuit, {unit} its preferred unit, and {plant} its
   /// node.
   void play_steps(std::string_view steps, int duration_s = 12) {
@@ -53,14 +61,16 @@ class UnitControl : public testing::Test {
         fmt::format(fmt::runtime(steps), fmt::arg("line", plant.line),
                     fmt::arg("unit", plant.units[1]),
                     fmt::arg("plant", fmt::format("\"substation:{}\"", plant.substation)))));
-    scenario.scheme = std::make_shared<const CommissionedScheme>(
-        CommissionedScheme{model, make_default_settings(model)});
+    Settings settings = make_default_settings(model);
+    settings.allows_relief_beyond_entry = allows_relief_beyond_entry;
+    scenario.scheme =
+        std::make_shared<const CommissionedScheme>(CommissionedScheme{model, settings});
     run = simulate_scenario(scenario);
     std::vector<std::string> violations = run.findings.violations;
     std::erase_if(violations, [&](const std::string& violation) {
       return is_overload_expected && violation.starts_with("P8 secure grid");
     });
-    EXPECT_THAT(violations, IsEmpty());
+    EXPECT_THAT(violations, expected_violations);
   }
 
   void play_jammed_trip(std::string_view later_steps = "", int duration_s = 12) {
@@ -117,6 +127,8 @@ class UnitControl : public testing::Test {
   GridModel model = generate_grid({20, 2, 100, 10}, 1);
   const Plant plant = add_plant(0);
   bool is_overload_expected = false;
+  bool allows_relief_beyond_entry = false;
+  testing::Matcher<const std::vector<std::string>&> expected_violations = IsEmpty();
   SimulatedRun run;
 };
 
@@ -170,14 +182,29 @@ TEST_F(UnitControl, MonitoredReplacementShedsNoLoadForItsOwnLoss) {
 }
 
 TEST_F(UnitControl, UnitsThatExceedTheEntryByOver5PercentReplaceNothing) {
-  for (const UnitId unit : plant.units) {
-    model.generators[get_generator_index(unit)].output_mw += unit == plant.units[1] ? -0.6 : 0.2;
-  }
+  enlarge_other_units();
   is_overload_expected = true;
   play_jammed_trip();
   EXPECT_THAT(list_commanded_units(true), IsEmpty());
   EXPECT_TRUE(is_alarm_active("unit_not_tripped"));
   EXPECT_TRUE(is_alarm_active("overload_unrelieved"));
+}
+
+TEST_F(UnitControl, JammedUnitIsReplacedIfTheOthersAreLarger) {
+  enlarge_other_units();
+  is_overload_expected = true;
+  play_jammed_trip();
+  EXPECT_KNOWN_BUG(run.findings.physical_outcome.is_secure());
+}
+
+// The audit reads no setting, so it reports the excess. That is one unit for another, and no more.
+TEST_F(UnitControl, LargerUnitReplacesAJammedOneIfReliefBeyondTheEntryIsAllowed) {
+  enlarge_other_units();
+  allows_relief_beyond_entry = true;
+  expected_violations = ElementsAre(testing::MatchesRegex(
+      "P5 generation excess.*: 5[.][1-4] MW of units tripped, for an entry of 4[.][3-6] MW"));
+  play_jammed_trip();
+  expect_replacement(plant.units[2]);
 }
 
 TEST_F(UnitControl, CutOffUnitIsReportedAndNeverReplaced) {
@@ -223,6 +250,17 @@ TEST_F(UnitControl, CapBoundsAStormOverSeveralTablesAndThenReturns) {
                          second.line, third.line),
              35);
   EXPECT_THAT(list_commanded_units(true), ElementsAre(plant.units[1], third.units[1]));
+}
+
+TEST_F(UnitControl, UnitThatIsBackInServiceUsesNoneOfTheCap) {
+  const Plant second = add_plant(1);
+  model.max_generation_trip_mw = 1.5 * unit_mw;
+  play_steps(fmt::format(R"({{{{at_s = 6.3, action = "trip", contingencies = [{{line}}]}}}},
+                            {{{{at_s = 9.5, action = "close_by_hand"}}}},
+                            {{{{at_s = 15.3, action = "trip", contingencies = [{}]}}}})",
+                         second.line),
+             19);
+  EXPECT_THAT(list_commanded_units(true), ElementsAre(plant.units[1], second.units[1]));
 }
 
 }  // namespace

@@ -44,6 +44,29 @@ TEST(UnitScheme, SimultaneousLinesStayWithinTheCapInAnyOrderOfArrival) {
   EXPECT_EQ(run.findings.physical_outcome.unit_trip_count, 1);
 }
 
+TEST(UnitScheme, TwoCircuitsOfOnePlantEndSecure) {
+  for (const int offset_ms : {0, 30, 1500}) {
+    const SimulatedRun run = simulate_plants(fmt::format(R"(
+      duration_s = 11
+      step = [{{at_s = 5, action = "trip", contingencies = [12, 10], offsets_ms = [0, {}]}}])",
+                                                         offset_ms));
+    EXPECT_THAT(run.findings.violations, IsEmpty()) << offset_ms;
+    EXPECT_EQ(run.findings.physical_outcome.unit_trip_count, 3) << offset_ms;
+    EXPECT_TRUE(run.findings.physical_outcome.is_secure()) << offset_ms;
+  }
+}
+
+// The snapshot at 4.6 s comes before most units have reported their output after the first loss.
+TEST(UnitScheme, TableFromJustAfterALossOfSupplyArmsTheUnits) {
+  const SimulatedRun run = simulate_plants(R"(
+      duration_s = 10
+      step = [{at_s = 4.3, action = "trip", contingencies = [3]},
+              {at_s = 6.3, action = "trip", contingencies = [10, 18]}])");
+  EXPECT_THAT(run.findings.violations, IsEmpty());
+  EXPECT_EQ(run.findings.physical_outcome.unit_trip_count, 2);
+  EXPECT_TRUE(run.findings.physical_outcome.is_secure());
+}
+
 // The snapshot at 4.6 s is between the line's event and its unit's report.
 TEST(UnitScheme, TableThatCoversOnlyTheLineDoesNotShedForItsUnit) {
   SimulatedRun run = simulate_plants(R"(

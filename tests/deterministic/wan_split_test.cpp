@@ -59,6 +59,19 @@ void expect_complete_entries(const SplitOutcome& outcome) {
   EXPECT_TRUE(outcome.physical.is_secure());
 }
 
+/// The zones and the controllers do not hear each other. The zones' events reach every substation,
+/// but they hear none of the others. Contingencies 0 and 2 trip.
+SplitOutcome simulate_unheard_side(std::string_view zones, std::string_view other_zones,
+                                   std::string_view offsets_ms) {
+  return simulate_split(
+      fmt::format(R"(nodes = ["controllers", {}], from = [{}], one_way = true)", other_zones,
+                  zones),
+      23,
+      fmt::format(R"({{at_s = 1, action = "partition", nodes = [{}], from = "controllers"}},
+{{at_s = 18.5, action = "trip", contingencies = [0, 2], offsets_ms = [{}]}})",
+                  zones, offsets_ms));
+}
+
 struct SplitDirection {
   const char* name;
   std::string partition;
@@ -126,6 +139,25 @@ TEST(WanSplitOfOneZone, OtherSubstationsThatHearTheEventShedWhatTheZoneCannot) {
       21, R"({at_s = 16, action = "trip", contingencies = [0]})");
   expect_complete_entries(outcome);
   EXPECT_THAT(outcome.zones, testing::IsSupersetOf({0, 2}));
+}
+
+// No controller hears the minority, so the other sites keep their leases and trip early. The event
+// on the minority's roster comes just before or after theirs.
+TEST(WanSplitWithNoController, RosterDisplacesNoEarlyTarget) {
+  for (const char* const offsets_ms : {"0, 20", "0, 60", "20, 0"}) {
+    SCOPED_TRACE(offsets_ms);
+    expect_complete_entries(simulate_unheard_side(R"("zone:2", "zone:4", "zone:5")",
+                                                  R"("zone:0", "zone:1", "zone:3")", offsets_ms));
+  }
+}
+
+// Zone 2 has less load than its import. The shares for the rest open the feeders that the table
+// has for the other loss, and the frequency loop sheds that one.
+TEST(WanSplitOfOneZone, TableCountsTheSharesBeyondARoster) {
+  const SplitOutcome outcome = simulate_unheard_side(
+      R"("zone:2")", R"("zone:0", "zone:1", "zone:3", "zone:4", "zone:5")", "0, 20");
+  EXPECT_TRUE(outcome.physical.is_secure());
+  EXPECT_KNOWN_BUG(outcome.timely_mw > outcome.physical.sum_shed_mw() - 1);
 }
 
 // The table's targets for contingency 2 are all on the side that has lost the controllers.

@@ -11,8 +11,8 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "admin/config/file_names.hpp"
 #include "admin/provisioning/deployment_directory.hpp"
+#include "config/file_names.hpp"
 #include "grid/grid_file.hpp"
 #include "grid/measurement_points.hpp"
 #include "net/goose/standard_mapping.hpp"
@@ -60,6 +60,15 @@ class EquipmentTest : public testing::Test {
     wait_for_reading(*detectors[0], RelayInput::power_element, 1);
   }
   ~EquipmentTest() override { stop_processes(); }
+
+  /// The feeder process reads no command while action runs.
+  void stall_feeder_process(const std::function<void()>& action) {
+    int status = 0;
+    kill(processes_.back(), SIGSTOP);
+    waitpid(processes_.back(), &status, WUNTRACED);
+    action();
+    kill(processes_.back(), SIGCONT);
+  }
 
   static void wait_for_message(StationLan& lan,
                                const std::function<bool(const StationMessage&)>& is_expected) {

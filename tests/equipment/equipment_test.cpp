@@ -63,6 +63,19 @@ TEST_F(EquipmentTest, ABreakerOperatesAgainForTheSameEventAfterAReclose) {
   }
 }
 
+TEST_F(EquipmentTest, RepeatThatWasQueuedBeforeACloseByHandOpensNothing) {
+  send_command(BreakerAction::trip, EventId{0, 1});
+  wait_for_sample(*substation, feeder_point, is_open);
+  stall_feeder_process([&] {
+    send_command(BreakerAction::trip, EventId{0, 1});
+    control.close_feeders();
+  });
+  EXPECT_TRUE(is_closed(read_feeder()));
+  const auto records = read_records(record_names::breakers);
+  ASSERT_EQ(records.size(), 2);
+  EXPECT_EQ(records[1]["operated"], false);
+}
+
 TEST_F(EquipmentTest, TestExpiredAndJammedCommandsAreRecordedButOpenNothing) {
   send_command(BreakerAction::trip, EventId{0, 1}, 2 * test_timeout);
   send_command(BreakerAction::trip, EventId{0, 1, true});

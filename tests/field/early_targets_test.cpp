@@ -98,6 +98,42 @@ TEST_F(EarlyTrips, KeepTheirVersionIfAReportOutsideTheCandidatesWinsWithoutThem)
                                                testing::Field(&TripRecord::version, 6))));
 }
 
+TEST_F(EarlyTrips, AreConfirmedWithTheVersionThatWinsAfterAStallBeyondTheEventsLife) {
+  deliver(detector_a, EventNotice{make_held_event(6)});
+  EXPECT_THAT(take_commands(), ElementsAre("0 table 6 0-1"));
+  const EventRecord preferred = make_held_event(5, {5, 6}, 20ms);
+  now += 500ms;
+  report_feeder(0, false);
+  deliver(detector_b, EventNotice{preferred});
+  advance_to(now + 10ms);
+  EXPECT_THAT(take_commands(), IsEmpty());
+  EXPECT_THAT(take_confirmed_trips(), ElementsAre(testing::Field(&TripRecord::version, 5)));
+}
+
+// Both versions open the relief of a line that is heard first, with a hold or without one.
+TEST_F(EarlyTrips, AreConfirmedWithTheVersionThatWinsIfItsBudgetThenWithholdsThem) {
+  for (const Version version : {7, 8}) {
+    ArmingTable table = make_table(5);
+    table.common.storm = {.assured_count = 3, .budget = 1};
+    table.common.contingencies.assign(3, {.relief = 10});
+    advance_to(2s * version - 1s);
+    deliver_image(make_image(version, table));
+  }
+  advance_to(16050ms);
+  confirm_time();
+  report_feeder(0, true);
+  deliver(detector_a, EventNotice{make_held_event(8, {7, 8})});
+  EXPECT_THAT(take_commands(), ElementsAre("0 table 8 0-1"));
+  report_feeder(0, false);
+  deliver(detector_a,
+          EventNotice{make_held_event(8, {7, 8}),
+                      {make_event(2, 7, 1200ms), make_event(2, 7, 65ms), make_event(1, 7, 60ms)}});
+  advance_to(now + 120ms);
+  EXPECT_THAT(take_confirmed_trips(),
+              testing::Contains(testing::AllOf(testing::Field(&TripRecord::actuator, FeederId{0}),
+                                               testing::Field(&TripRecord::version, 7))));
+}
+
 /// Plays random episodes on tables that each select random feeders. A substation has heard the
 /// released events and some of the held ones' reports.
 class RandomEpisodes : public FieldFixture {

@@ -26,7 +26,7 @@ class OverfrequencyRelayTest : public testing::Test {
   }
 
   void trip_feeder(FeederId feeder, TripCause cause = TripCause::table) {
-    breakers_.trip({.actuator = feeder, .cause = cause}, std::nullopt, now_, commands_);
+    breakers_.trip({.actuator = feeder, .cause = cause}, std::nullopt, now_, outputs_);
     report_feeder(feeder, false);
   }
 
@@ -49,7 +49,7 @@ class OverfrequencyRelayTest : public testing::Test {
       const PointSample sample{{PointKind::frequency, 0},
                                static_cast<float>(get_frequency_hz(to_seconds(time)))};
       for (const FeederId feeder : relay.select_feeders(sample, time, now_ + time)) {
-        breakers_.close(feeder, now_ + time, commands_);
+        breakers_.close(feeder, now_ + time, outputs_);
         EXPECT_TRUE(close_times.emplace(feeder, time).second);
       }
     }
@@ -62,7 +62,8 @@ class OverfrequencyRelayTest : public testing::Test {
   DefaultCommon settings_{
       .nominal_millihertz = 50'000, .reclose_window_ms = 20'000, .reclose_lead_ms = 1400};
   DefaultSubstation substation_{.feeders = {{0}, {1}, {2}, {3}, {4}, {5}}};
-  std::vector<BreakerCommand> commands_;
+  std::vector<BreakerCommand> sent_commands_;
+  OutputGate outputs_{sent_commands_};
   std::map<FeederId, PointSample> samples_;
   TimePoint now_{100s};
 };
@@ -172,7 +173,7 @@ TEST_F(OverfrequencyRelayTest, ALateRetransmissionDoesNotInterruptARise) {
 TEST_F(OverfrequencyRelayTest, ClosesAnUnlistedFeederUnlessTheSettingsAreNewerThanItsTable) {
   substation_.feeders.clear();
   report_feeder(0, true);
-  breakers_.trip({.actuator = 0}, EventRecord{.table = {now_ - 1s, 5}}, now_, commands_);
+  breakers_.trip({.actuator = 0}, EventRecord{.table = {now_ - 1s, 5}}, now_, outputs_);
   report_feeder(0, false);
   for (const Duration default_age : {0s, 2s}) {
     OverfrequencyRelay relay(breakers_, settings_, substation_);

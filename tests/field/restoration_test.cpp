@@ -111,8 +111,9 @@ TEST(BreakerBankTest, CloseThroughTheIntermediatePositionEndsTheTrip) {
     bank.observe({.value = 5, .is_closed = is_closed, .is_valid = is_valid}, now, now);
   };
   std::vector<BreakerCommand> commands;
+  OutputGate outputs(commands);
   observe_position(true, true);
-  bank.trip({}, std::nullopt, now, commands);
+  bank.trip({}, std::nullopt, now, outputs);
   observe_position(false, true);
   ASSERT_TRUE(bank.is_open_by_trip(0, now));
   observe_position(true, false);

@@ -54,6 +54,16 @@ TEST_F(TrippedSubstationTest, ConfirmationIsRepeatedAcrossRestartUntilAcknowledg
   EXPECT_THAT(take_messages<Confirmation>(), IsEmpty());
 }
 
+TEST_F(TrippedSubstationTest, UnacknowledgedTripIsRepeatedWhenItsBreakerCloses) {
+  report_feeder(0, false, 0);
+  advance_to(now + 200ms);
+  const TripRecord trip = take_messages<Confirmation>().at(0).trips.at(0);
+  report_feeder(0, true);
+  advance_to(now);
+  EXPECT_THAT(take_messages<Confirmation>(),
+              ElementsAre(testing::Field(&Confirmation::trips, testing::Contains(trip))));
+}
+
 TEST_F(TrippedSubstationTest, RecloseNeedsAConfirmedTime) {
   restart_unconfirmed();
   report_feeder(0, false);

@@ -15,9 +15,9 @@ class TripOutcomesTest : public testing::Test {
 
   void command_trip(TripCause cause) {
     bank_.trip({.cause = cause, .expires_at = now_ + timing::event_life}, std::nullopt, now_,
-               commands_);
+               outputs_);
   }
-  void command_close() { bank_.close(0, now_, commands_); }
+  void command_close() { bank_.close(0, now_, outputs_); }
   void observe_position(bool is_closed, bool is_valid = true) {
     bank_.observe({.is_closed = is_closed, .is_valid = is_valid, .measured_at = now_ - 1h}, now_,
                   now_);
@@ -38,7 +38,8 @@ class TripOutcomesTest : public testing::Test {
  private:
   BreakerBank bank_{std::array{FeederConfig{0}}};
   TimePoint now_{1000s};
-  std::vector<BreakerCommand> commands_;
+  std::vector<BreakerCommand> sent_commands_;
+  OutputGate outputs_{sent_commands_};
 };
 
 TEST(BreakerBankTest, LoadIgnoresASpikeAndFollowsALastingJump) {
@@ -63,7 +64,8 @@ TEST(BreakerBankTest, OnlyAnEventsFirstTripRecordsTheLoadFromBeforeADip) {
       bank.observe({.value = value}, now, now);
     }
     std::vector<BreakerCommand> commands;
-    bank.trip({.action = BreakerAction::trip, .cause = cause}, {}, now, commands);
+    OutputGate outputs(commands);
+    bank.trip({.action = BreakerAction::trip, .cause = cause}, {}, now, outputs);
     EXPECT_EQ(bank.get_last_trip(0)->record.load_mw, expected_mw);
   }
 }

@@ -6,6 +6,7 @@
 
 #include "base/codec.hpp"
 #include "base/doubtful_position.hpp"
+#include "net/goose/goose_parameters.hpp"
 #include "tests/goose/goose_fixtures.hpp"
 #include "tests/support/known_bugs.hpp"
 
@@ -296,7 +297,8 @@ TEST_F(SubscriberTest, ExpiryYieldsInvalidSamplesOnceAndTheNextMessageRecovers) 
 }
 
 TEST_F(SubscriberTest, APublisherThatIsNeverHeardExpires) {
-  EXPECT_FALSE(subscriber.handle_timer(start_time + first_message_timeout)[0].is_valid);
+  EXPECT_FALSE(
+      subscriber.handle_timer(start_time + GooseParameters::first_message_timeout)[0].is_valid);
 }
 
 TEST(MessageOrder, EstimatesTheAgeOfAMissedChangeOnAWrongClock) {

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "arming/compute_table.hpp"
+#include "arming/calculation/compute_table.hpp"
 #include "arming/local_default/compute_default.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/entry.hpp"
@@ -334,6 +334,16 @@ TEST_F(SchemePointsTest, LostDetectorsZeroTheArmedLoadAndLowerTheImportLimit) {
   }
   EXPECT_EQ(get_value(addresses::first_contingency_armed_mw), 0);
   EXPECT_LT(get_value(addresses::safe_import_limit_mw), initial_limit_mw);
+}
+
+TEST_F(SchemePointsTest, MonitorOnlyOffersNoImportLimitAndNoProtection) {
+  add_table(1);
+  EXPECT_FALSE(std::get<bool>(find_point(103).value));
+  EXPECT_FALSE(std::get<bool>(find_point(300'000).value));
+  history->switch_changes.push_back({{start_time, true}});
+  EXPECT_TRUE(std::get<bool>(find_point(103).value));
+  EXPECT_TRUE(std::get<bool>(find_point(300'000).value));
+  EXPECT_EQ(find_point(3).quality, Quality::invalid);
 }
 
 TEST_F(SchemePointsTest, ContingencyWithoutDetectorsIsUnprotected) {

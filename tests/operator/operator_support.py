@@ -4,13 +4,15 @@ import http.client
 import itertools
 import json
 import re
+import time
 from dataclasses import dataclass
 from urllib.parse import urlsplit
 
 import jsonschema
 import yaml
-from cluster_support import REPOSITORY, check_quorum_timeout, wait_until
-from live_cluster import LiveCluster
+from cluster_support import REPOSITORY, STALL_MARGIN_S, check_quorum_timeout, wait_until
+from host_starvation import DeadlineError
+from live_cluster import REPLACEMENT_TIME_S, LiveCluster
 
 # Events that are published while a stream opens precede its first status.
 MAX_EVENTS_BEFORE_STATUS = 20
@@ -121,8 +123,10 @@ class OperatorCluster(LiveCluster):
 
     def trip_largest(self):
         """Returns the event's report, once every target's confirmation is committed and the test
-        bed has recorded its operation."""
+        bed has recorded its operation. A stall around the loss can cost a target its trip."""
+        start_s = time.time() - STALL_MARGIN_S
         event_id = json.loads(self.run_step("trip", "select=largest"))["event_ids"][0]
+        interval = (start_s, time.time() + REPLACEMENT_TIME_S + STALL_MARGIN_S)
 
         def find_report():
             event = self.send_request("GET", f"/events/{event_id}").json
@@ -131,7 +135,10 @@ class OperatorCluster(LiveCluster):
             is_recorded = len(self.list_operations(event_id=event_id)) >= len(targets or [])
             return event if is_complete and is_recorded else None
 
-        return wait_until(find_report, 30)
+        try:
+            return wait_until(find_report, 30)
+        except DeadlineError as error:
+            raise DeadlineError(str(error), interval=interval) from error
 
     def restore_grid(self, action="close_by_hand"):
         """Returns once a table from after the restoration is active. With the action "restore" the

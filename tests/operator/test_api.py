@@ -46,7 +46,9 @@ def test_the_document_has_every_route_and_is_served(cluster):
 def test_every_operation_needs_its_documented_role(cluster):
     tokens = {role: add_user(cluster, f"a-{role}", role)["token"] for role in ROLES}
     for method, pattern, lowest_role in OPERATIONS:
-        path = pattern.format(version="active", revision=0, event_id="0-99", command_id=0)
+        path = pattern.format(
+            version="active", revision=0, event_id="0-99", incident_id="0-99", command_id=0
+        )
         # The unknown member keeps a permitted write from taking effect.
         body = None if method == "GET" else {"unknown": 1}
         for token in ("", "ras_wrong"):

@@ -81,3 +81,57 @@ def test_invalid_feeder_names_are_refused(cluster, body, message):
     response = cluster.send_request("POST", "/restorations", body)
     assert response.status == 400
     assert message in response.json["error"]
+
+
+def test_load_is_restored_by_mw_and_by_feeder_while_the_import_is_out(cluster):
+    cluster.restore_grid()
+    first_index = len(cluster.list_operations(command="close"))
+    cluster.trip_largest()
+
+    def preview_everything():
+        preview = cluster.send_request("POST", "/restorations/preview", {}).json
+        is_current = preview.get("hold") and not cluster.read_api("/status")["is_episode_open"]
+        return preview if is_current else None
+
+    def list_closed_feeders():
+        return {item["feeder"] for item in cluster.list_operations(command="close")[first_index:]}
+
+    everything = wait_until(preview_everything)
+    assert everything["reserve_mw"] < everything["load_mw"]
+    assert "Reserve (MW)" in cluster.check_rasctl("reserve")
+    max_mw = everything["reserve_mw"] / 3
+    preview = cluster.read_rasctl("restore", "--mw", max_mw, "--preview")
+    assert 0 < preview["load_mw"] <= max_mw and preview["hold"] is None
+    for body, status in [
+        ({"load_mw": 0.001}, 409),
+        ({"load_mw": -1}, 400),
+        ({"feeders": []}, 400),
+        ({"feeders": preview["feeders"], "load_mw": 1}, 400),
+    ]:
+        assert cluster.send_request("POST", "/restorations/preview", body).status == status
+
+    def restore_selection(*options):
+        """It is refused while a make-up, which a stall can cause, is being carried out."""
+
+        def try_restoration():
+            result = cluster.run_rasctl("--json", "restore", "--yes", *map(str, options))
+            assert result.returncode in (0, 1), result.stderr
+            return result.returncode == 0 and json.loads(result.stdout)
+
+        return set(wait_until(try_restoration, 120)["feeders"])
+
+    feeders = restore_selection("--mw", max_mw)
+    wait_until(lambda: list_closed_feeders() == feeders)
+    remaining = cluster.read_api("/shed-feeders")["feeders"]
+    smallest = min(
+        (
+            item
+            for item in remaining
+            if item["feeder"] not in feeders and item["obstacle"] == "none"
+        ),
+        key=lambda item: item["load_mw"],
+    )["feeder"]
+    assert restore_selection("--feeder", smallest) == {smallest}
+    wait_until(lambda: list_closed_feeders() == feeders | {smallest})
+    cluster.check_rasctl("restore", "--feeder", smallest, "--yes", status=1)
+    cluster.restore_grid()

@@ -55,3 +55,25 @@ def test_priorities_and_gains_move_the_shed(cluster):
     extra_mw = trip_interconnector(cluster).total() - reversed_mw.total()
     loss_mw = table["details"]["contingencies"][INTERCONNECTOR]["flow_mw"]
     assert extra_mw == pytest.approx(0.3 * loss_mw, rel=0.2)
+
+
+def test_the_matrix_shows_the_underfrequency_plan_and_its_reserve(cluster):
+    def read_matrix(percent):
+        cluster.check_rasctl("settings", "set", f"underfrequency_reserve_percent={percent}")
+        cluster.wait_for_settings_in_table()
+        return cluster.read_api("/matrix")
+
+    reserved = read_matrix(100)
+    assert {row["underfrequency_mw"] for row in reserved["contingencies"]} == {0}
+    assert all(
+        stage["reserved_mw"] == pytest.approx(stage["load_mw"], rel=0.05)
+        for stage in reserved["underfrequency_stages"]
+    )
+    matrix = read_matrix(0)
+    largest = max(matrix["contingencies"], key=lambda row: row["underfrequency_mw"])
+    plan_mw = sum(stage["load_mw"] for stage in matrix["underfrequency_stages"])
+    assert 0 < largest["underfrequency_mw"] <= largest["armed_mw"] + 0.01
+    assert largest["underfrequency_percent"] == pytest.approx(
+        100 * largest["underfrequency_mw"] / plan_mw, abs=0.1
+    )
+    assert "UF PLAN %" in cluster.check_rasctl("table", "matrix")

@@ -55,6 +55,8 @@ def test_a_cost_and_an_inhibit_choose_the_unit(cluster, tmp_path):
     preview = commit_costs(cluster, register, ["", "", "", "0,8"], "--preview")
     assert [change["id"] for change in preview["changes"]] == [second["unit"]]
     assert preview["affected_nodes"] == []
+    assert [second["unit"]] in [item["before"]["units"] for item in preview["contingencies"]]
+    assert all(second["unit"] not in item["after"]["units"] for item in preview["contingencies"])
 
     register.write_text(f"substation,unit,inhibited\n{PLANT},3,no\n")
     cluster.check_rasctl("import", "units", register)

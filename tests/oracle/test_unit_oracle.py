@@ -21,6 +21,14 @@ def test_units_meet_every_bound_on_a_stressed_case():
     assert study.run_checks() == []
 
 
+def test_pairs_with_further_units_are_verified_and_secure():
+    path = get_case_path("case_ACTIVSg200")
+    document = make_grid("--case", path, "--stressed", "--contingencies", 300, *UNITS)
+    study = UnitStudy(document, ["--threads", 2], sample_size=1, seed=1)
+    assert any(not study.table.is_alarmed(pair) for pair in study.unit_pairs)
+    assert study.check_verified_sets() == []
+
+
 def test_units_secure_every_single_although_a_cut_leaves_little_surplus():
     path = get_case_path("case_ACTIVSg200")
     table = compute_table(make_grid("--case", path, "--stressed", "--contingencies", 300, *UNITS))

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 import numpy as np
 import verification
 from ac_reference import AcGrid
+from entry_rule import Table
 from product_tools import compute_table, make_grid
 from reference_physics import Grid, Outage
 from unit_optimum import UnitBounds, UnitProgram
@@ -19,6 +20,16 @@ MAX_COMBINATION_RATIO = 1.05
 MAX_ADDED_ALARM_SHARE = 0.01
 #: Alarms cost no power flow, so their sample is this many times larger.
 ALARM_SAMPLE_FACTOR = 50
+
+
+def list_unit_pairs(table: Table) -> list[tuple[int, int]]:
+    """Return the pairs that trip further units. Few samples have one."""
+    rules = table.document["common"]["contingencies"]
+    return [
+        (first, pair["partner"])
+        for first, rule in enumerate(rules)
+        for pair in rule.get("pair_units", ())
+    ]
 
 
 class UnitStudy:
@@ -37,6 +48,8 @@ class UnitStudy:
         self.samples["close sets"] = verification.draw_close_sets(plain_grid, sample_size, seed)
         self.seed, self.sample_size = seed, sample_size
         sets = self.singles + [case for sample in self.samples.values() for case in sample]
+        self.unit_pairs = list_unit_pairs(compute_table(document, *arguments))
+        sets += self.unit_pairs
         self.table = compute_table(document, *arguments, sets=sets)
         self.plain = compute_table(document | {"trippable_units": []}, *arguments, sets=sets)
         self.feeders = dict(zip(sets, self.table.document["entries"], strict=True))

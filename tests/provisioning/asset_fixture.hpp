@@ -5,7 +5,7 @@
 #include <fstream>
 
 #include "admin/rasctl/model_request.hpp"
-#include "arming/model_conversion.hpp"
+#include "arming/estimation/model_conversion.hpp"
 #include "grid/change/model_merge.hpp"
 #include "grid/grid_file.hpp"
 #include "tests/support/input_errors.hpp"

@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/provisioning/mapping_update.hpp"
-#include "arming/compute_table.hpp"
+#include "arming/calculation/compute_table.hpp"
 #include "arming/local_default/compute_default.hpp"
 #include "grid/ac/ac_power_flow.hpp"
 #include "grid/ac_data.hpp"

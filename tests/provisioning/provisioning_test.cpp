@@ -2,7 +2,6 @@
 
 #include <fstream>
 
-#include "admin/config/data_directory.hpp"
 #include "admin/provisioning/certificates.hpp"
 #include "admin/provisioning/deployment_update.hpp"
 #include "admin/provisioning/deployment_users.hpp"
@@ -11,6 +10,7 @@
 #include "admin/provisioning/mapping_update.hpp"
 #include "base/files.hpp"
 #include "base/hex.hpp"
+#include "config/data_directory.hpp"
 #include "grid/change/node_equipment.hpp"
 #include "net/goose/standard_mapping.hpp"
 #include "net/goose/station_lan_file.hpp"

@@ -6,8 +6,8 @@
 
 #include "admin/rasctl/model_request.hpp"
 #include "admin/registers/register.hpp"
-#include "arming/exemptions.hpp"
-#include "arming/model_conversion.hpp"
+#include "arming/estimation/model_conversion.hpp"
+#include "arming/types/exemptions.hpp"
 #include "grid/change/model_difference.hpp"
 #include "grid/change/model_merge.hpp"
 #include "grid/trippable_units.hpp"

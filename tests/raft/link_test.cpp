@@ -23,7 +23,7 @@ struct Transfer {
 };
 
 /// Sends one message from link 0 to link 1. The return path has the same properties.
-Transfer transfer_message(const Path& path, std::size_t size) {
+Transfer transfer_message(const Path& path, std::size_t size, bool is_urgent = false) {
   std::array links = {Link(1, 100), Link(0, 200)};
   std::array<std::multimap<Duration, Bytes>, 2> arrivals;
   std::array<Duration, 2> idle_at{};
@@ -34,7 +34,7 @@ Transfer transfer_message(const Path& path, std::size_t size) {
   Duration status_heard_at = 1s;
   for (Duration now{}; now < 200s; now += 500us) {
     if (now == 1s) {
-      links[0].get_stream(Channel::log).push_message(Bytes(size));
+      links[0].get_stream(Channel::log).push_message(Bytes(size), is_urgent);
     }
     for (const std::size_t side : {0, 1}) {
       while (!arrivals[side].empty() && arrivals[side].begin()->first <= now) {
@@ -83,6 +83,11 @@ TEST(Link, SnapshotLeavesRoomOnASlowPath) {
       EXPECT_LT(transfer.overflow_fraction, 0.1);
     }
   }
+}
+
+TEST(Link, TableOfTheLargestGridTakesNoSlowStart) {
+  EXPECT_LT(transfer_message({1000, 80ms, 50ms}, 1'500'000, true).duration, 250ms);
+  EXPECT_GT(transfer_message({1000, 80ms, 50ms}, 1'500'000, false).duration, 1s);
 }
 
 TEST(Link, RandomLossDoesNotStallASnapshot) {

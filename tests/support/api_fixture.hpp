@@ -7,7 +7,7 @@
 #include "admin/client/api_client.hpp"
 #include "admin/provisioning/certificates.hpp"
 #include "admin/provisioning/file_writer.hpp"
-#include "arming/compute_table.hpp"
+#include "arming/calculation/compute_table.hpp"
 #include "controller/api/api_server.hpp"
 #include "sim/emulator/address_plan.hpp"
 #include "sim/physics/grid_generator.hpp"

@@ -1,4 +1,4 @@
-"""Marks the tests that show an open bug. The README lists each one under its known issues."""
+"""Marks the tests that show an open bug. docs/known-issues.md lists each one."""
 
 import pytest
 

@@ -3,7 +3,7 @@
 // The log of a long run on real storage, on virtual time: a table every 2 s and an episode every
 // minute, committed by a single consensus node. Every table has the same content.
 
-#include "arming/compute_table.hpp"
+#include "arming/calculation/compute_table.hpp"
 #include "controller/state/replicated_state.hpp"
 #include "raft/node.hpp"
 #include "raft/storage/raft_store.hpp"

@@ -134,6 +134,12 @@ inline ArmingTable draw_unit_table(bool has_storm_budget) {
         rule.units.push_back(index);
       }
     }
+    for (ContingencyId partner = id + 1; id >= unit_count && partner < random_contingency_count;
+         ++partner) {
+      if (draw_number(0, 3) == 0) {
+        rule.pair_units.push_back({partner, {draw_number(0, unit_count)}});
+      }
+    }
   }
   return table;
 }

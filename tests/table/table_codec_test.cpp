@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "scheme/protocol/table_image.hpp"
+#include "scheme/table/column_codec.hpp"
 #include "scheme/table/compression.hpp"
 #include "scheme/table/entry.hpp"
 #include "tests/table/random_table.hpp"
@@ -48,11 +49,86 @@ TEST(TableCodec, RejectsEachBrokenInvariant) {
         table.zones[0].constraints[0].terms[0].contingencies = {0, 0};
       },
       [](ArmingTable& table) { table.zones[0].constraints[0].terms[0].contingencies = {2}; },
+      [](ArmingTable& table) {
+        table.zones[0].constraints[0].terms = {{{0, 1}, 1}, {{0}, 1}};
+      },
   };
   ASSERT_TRUE(is_accepted(make_small_table()));
   for (std::size_t index = 0; index < changes.size(); ++index) {
     ArmingTable table = make_small_table();
     changes[index](table);
+    EXPECT_FALSE(is_accepted(table)) << "change " << index;
+  }
+}
+
+/// A table of format level 1, with enough storm terms that a list has several.
+ArmingTable draw_packable_table() {
+  ArmingTable table = draw_storm_table();
+  table.common.uses_running_maximum = true;
+  for (std::vector<Term>* terms : {&table.common.storm.terms, &table.common.storm.overlaps}) {
+    terms->resize(draw_number(0, 40));
+    std::ranges::generate(*terms, draw_term);
+    std::ranges::sort(*terms);
+  }
+  table.common.storm.budget = draw_number(0, 1000);
+  assign_balance_loads(table);
+  return table;
+}
+
+TEST(TableCodec, RoundTripsAnyTableOfLevel1) {
+  EXPECT_TRUE(rc::check([] {
+    const ArmingTable table = draw_packable_table();
+    RC_ASSERT(bool(decode_arming_table(make_table_image(table)) == table));
+  }));
+}
+
+TEST(TableCodec, PackedListsGiveTheSameEntriesAndBounds) {
+  EXPECT_TRUE(rc::check([] {
+    const ArmingTable table = draw_packable_table();
+    const ArmingTable packed =
+        decode_arming_table(make_table_image(table), ListForm::packed).value();
+    RC_ASSERT(packed.common.storm.terms.empty());
+    for (std::vector<ContingencyId> events = draw_contingencies(); !events.empty();
+         events.pop_back()) {
+      RC_ASSERT(get_entry(packed, events) == get_entry(table, events));
+      const EntryExtent extent{.relieved_count = events.size()};
+      RC_ASSERT(bound_entry_load(packed.common, events, extent) ==
+                bound_entry_load(table.common, events, extent));
+    }
+  }));
+}
+
+TEST(TableCodec, PackedColumnsKeepValuesOfEveryWidth) {
+  const Columns columns = {{}, {7, 7}, {-3, 252}, {0, 256}, {INT64_MIN, INT64_MAX, 0}};
+  ColumnReader reader(encode_packed_columns(columns, 1), {columns.size()}, 1);
+  for (std::size_t column = 0; column < columns.size(); ++column) {
+    const PackedColumn values = reader.take_column(column, columns[column].size());
+    for (std::size_t index = 0; index < values.size; ++index) {
+      EXPECT_EQ(values[index], columns[column][index]) << "column " << column;
+    }
+  }
+  EXPECT_TRUE(reader.is_complete());
+}
+
+TEST(TableCodec, RejectsEachBrokenInvariantOfAPackedConstraint) {
+  using Change = void (*)(std::vector<Constraint>&);
+  const std::vector<Change> changes = {
+      [](std::vector<Constraint>& list) { list.push_back(list[0]); },
+      [](std::vector<Constraint>& list) {
+        list[0].terms[0].contingencies = {0, 0};
+      },
+      [](std::vector<Constraint>& list) { list[0].terms[0].contingencies = {2}; },
+      [](std::vector<Constraint>& list) { list[0].feeders[0].feeder_index = 2; },
+      [](std::vector<Constraint>& list) {
+        list[0].feeders = {{0, 1}, {1, 0}};
+      },
+  };
+  ArmingTable valid = make_small_table();
+  assign_balance_loads(valid);
+  ASSERT_TRUE(is_accepted(valid));
+  for (std::size_t index = 0; index < changes.size(); ++index) {
+    ArmingTable table = valid;
+    changes[index](table.zones[0].constraints);
     EXPECT_FALSE(is_accepted(table)) << "change " << index;
   }
 }
@@ -83,6 +159,22 @@ TEST(TableCodec, WhateverAlteredContentIsAcceptedSelectsValidFeeders) {
       select_feeders(table.common, *zone, draw_contingencies(), feeders);
       RC_ASSERT(std::ranges::is_sorted(feeders));
       RC_ASSERT(std::ranges::lower_bound(feeders, table.common.feeder_count) == feeders.end());
+    }
+  }));
+}
+
+TEST(TableCodec, WhateverAlteredPackedContentIsAcceptedSelectsValidFeeders) {
+  EXPECT_TRUE(rc::check([] {
+    TableImage image = make_table_image(draw_packable_table());
+    Bytes& section = draw_number(0, 2) == 0 ? image.common : image.zones[0];
+    Bytes content = decompress_bytes(section, 100000).value();
+    content[draw_number(0, content.size())] = draw_number(0, 256);
+    section = compress_bytes(content);
+    for (const ListForm form : {ListForm::packed, ListForm::unpacked}) {
+      if (const auto table = decode_arming_table(image, form)) {
+        const std::vector<FeederId> feeders = get_entry(*table, draw_contingencies());
+        RC_ASSERT(std::ranges::lower_bound(feeders, table->common.feeder_count) == feeders.end());
+      }
     }
   }));
 }

@@ -174,6 +174,44 @@ TEST(UnitRule, OnlyAnArmedLineTripsItsUnits) {
   EXPECT_THAT(get_entry(table, Events{line_a, own_loss}), ElementsAre(32));
 }
 
+/// Lines A and B together also trip the unit of line C.
+ArmingTable make_pair_unit_table() {
+  ArmingTable table = make_shared_unit_table();
+  table.common.contingencies[line_a].pair_units = {{line_b, {1}}};
+  return table;
+}
+
+TEST(UnitRule, PairTripsItsUnitsInEitherOrderAndShedsForThem) {
+  const ArmingTable table = make_pair_unit_table();
+  EXPECT_THAT(get_unit_entry(table.common, Events{line_a}), ElementsAre(shared_unit));
+  EXPECT_THAT(get_unit_entry(table.common, Events{line_b, supply}), ElementsAre(shared_unit));
+  for (const Events& events : {Events{line_a, line_b, supply}, Events{line_b, line_a, supply}}) {
+    EXPECT_THAT(get_unit_entry(table.common, events), ElementsAre(shared_unit, UnitId{9}));
+  }
+  ArmingTable lone_pair = table;
+  lone_pair.common.balance_headroom = 100;
+  lone_pair.common.contingencies[line_a] = {.pair_units = {{line_b, {1}}}};
+  lone_pair.common.contingencies[line_b] = {};
+  EXPECT_EQ(compute_level(lone_pair, {line_b, line_a}), 300);
+}
+
+TEST(UnitRule, PairWithADisarmedMemberTripsNoFurtherUnit) {
+  ArmingTable table = make_pair_unit_table();
+  table.common.contingencies[line_b].state = ContingencyState::disarmed;
+  EXPECT_THAT(get_unit_entry(table.common, Events{line_a, line_b}), ElementsAre(shared_unit));
+}
+
+TEST(UnitRule, LineWaitsIfAPairInFlightCanTakeItOverTheCap) {
+  CommonSection common = make_shared_unit_table().common;
+  common.max_generation_trip_kw = 1'800'000;
+  common.contingencies[line_a] = common.contingencies[line_b] = {};
+  EXPECT_FALSE(is_near_cap(common, Events{line_c}));
+  common.contingencies[line_a].pair_units = {{line_b, {0}}};
+  for (const Events& events : {Events{line_c}, Events{line_a, line_c}, Events{line_b, line_c}}) {
+    EXPECT_TRUE(is_near_cap(common, events));
+  }
+}
+
 TEST(UnitRule, EntryContainsThatOfEachPrefix) {
   EXPECT_TRUE(rc::check([] {
     const ArmingTable table = draw_unit_table(draw_number(0, 2) == 0);
@@ -231,6 +269,10 @@ TEST(UnitCodec, RejectsUnitsThatTheRuleCannotEvaluate) {
   EXPECT_FALSE(is_accepted([](auto& common) { common.contingencies[line_a].units = {2}; }));
   EXPECT_FALSE(is_accepted([](auto& common) { common.contingencies[line_a].units = {0, 0}; }));
   EXPECT_FALSE(is_accepted([](auto& common) { common.contingencies[supply].units = {0}; }));
+  for (const PairUnits& pair : {PairUnits{line_a, {1}}, {supply, {1}}, {5, {1}}, {line_b, {2}}}) {
+    EXPECT_FALSE(
+        is_accepted([&](auto& common) { common.contingencies[line_a].pair_units = {pair}; }));
+  }
   EXPECT_FALSE(is_accepted([](auto& common) { common.units[0].contingency = 5; }));
   EXPECT_FALSE(is_accepted([](auto& common) { common.contingencies[supply].source_count = 0; }));
   EXPECT_FALSE(is_accepted([](auto& common) { common.units[0].loss = 1499; }));

@@ -126,6 +126,24 @@ def check_loss_is_stored(deployment, equipment, contingency, feeders, earlier_ev
     assert list_stored_feeders() == feeders
 
 
+def check_incident_reports(deployment):
+    """Each released event and trip is in a report, which has no trace."""
+    reports = [
+        deployment.read_document(f"/incidents/{item['incident_id']}?operations=all")
+        for item in deployment.read_document("/incidents")["items"]
+    ]
+    events = deployment.read_document("/events")["items"]
+    assert sorted(loss["event_id"] for report in reports for loss in report["losses"]) == sorted(
+        event["event_id"] for event in events if not event["is_test"]
+    )
+    operations = [operation for report in reports for operation in report["operations"]]
+    trips = deployment.read_document("/trips?limit=1000")["items"]
+    assert sorted(item["id"] for item in operations if item["status"] == "opened") == sorted(
+        trip["feeder"] for trip in trips if trip["outcome"] == "tripped"
+    )
+    assert not any(report["trace"]["is_measured"] for report in reports)
+
+
 def restore_unproven_feeders(deployment, equipment):
     """The upgrade has restarted the substations, and the released mapping has no counters. After
     so long an outage, each feeder also exceeds a step, so a crew closes all but two."""
@@ -171,6 +189,7 @@ def test_every_released_record_reads_back_on_every_controller(deployment, expect
             documents = deployment.read_documents(expected["documents"], controller)
             released = convert_released_documents(expected["documents"])
             assert list_differences(released, remove_accompanying_trips(documents)) == []
+        check_incident_reports(deployment)
         deployment.stop_nodes(CONTROLLERS)
 
 

@@ -4,14 +4,14 @@
 
 #include <set>
 
-#include "admin/config/file_names.hpp"
-#include "admin/config/scheme_file.hpp"
 #include "admin/provisioning/file_writer.hpp"
 #include "admin/provisioning/key_rotation.hpp"
 #include "admin/provisioning/mapping_update.hpp"
 #include "admin/provisioning/node_files.hpp"
 #include "admin/provisioning/node_setup.hpp"
 #include "base/files.hpp"
+#include "config/file_names.hpp"
+#include "config/scheme_file.hpp"
 #include "grid/change/model_merge.hpp"
 #include "grid/change/node_equipment.hpp"
 #include "grid/element_names.hpp"
@@ -345,7 +345,7 @@ std::vector<std::string> update_deployment(const fs::path& deployment, const Dep
     }
   }
   sync_file_system(deployment);
-  write_node_files(nodes, layout, local_default, deployment);
+  write_node_files(nodes, layout, local_default, plan.output_switch, deployment);
   const std::string model_text = format_deployed_model(model);
   for (NodeId node{Role::controller, 0}; node.index < counts.controllers; ++node.index) {
     FileWriter::write(get_node_directory(deployment, node) / file_names::deployed_model,

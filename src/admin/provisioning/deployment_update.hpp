@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "admin/provisioning/provisioning.hpp"
-#include "arming/deployed_model.hpp"
+#include "arming/types/deployed_model.hpp"
 
 namespace ras {
 

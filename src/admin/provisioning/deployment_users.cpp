@@ -2,10 +2,10 @@
 
 #include <chrono>
 
-#include "admin/config/file_names.hpp"
 #include "admin/provisioning/deployment_directory.hpp"
 #include "admin/provisioning/file_writer.hpp"
 #include "base/files.hpp"
+#include "config/file_names.hpp"
 
 namespace ras {
 

@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <set>
 
-#include "admin/config/node_file.hpp"
-#include "admin/config/scheme_file.hpp"
-#include "admin/config/timing_keys.hpp"
 #include "admin/registers/name_index.hpp"
+#include "config/node_file.hpp"
+#include "config/scheme_file.hpp"
+#include "config/timing_keys.hpp"
 #include "grid/detector_sites.hpp"
 #include "grid/measurement_points.hpp"
 #include "grid/retirement.hpp"

@@ -1,11 +1,11 @@
 #include "admin/provisioning/key_rotation.hpp"
 
-#include "admin/config/file_names.hpp"
-#include "admin/config/key_files.hpp"
 #include "admin/provisioning/file_writer.hpp"
 #include "admin/provisioning/tls_rotation.hpp"
 #include "base/errors.hpp"
 #include "base/files.hpp"
+#include "config/file_names.hpp"
+#include "config/key_files.hpp"
 
 namespace ras {
 namespace {

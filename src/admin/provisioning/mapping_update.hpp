@@ -7,7 +7,7 @@
 #include <set>
 #include <span>
 
-#include "admin/config/node_file.hpp"
+#include "config/node_file.hpp"
 
 namespace ras {
 

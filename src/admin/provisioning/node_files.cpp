@@ -2,14 +2,14 @@
 
 #include <thread>
 
-#include "admin/config/file_names.hpp"
-#include "admin/config/scheme_file.hpp"
 #include "admin/provisioning/file_writer.hpp"
 #include "admin/provisioning/mapping_update.hpp"
 #include "admin/provisioning/node_setup.hpp"
 #include "arming/local_default/compute_default.hpp"
 #include "base/files.hpp"
 #include "base/scheduling.hpp"
+#include "config/file_names.hpp"
+#include "config/scheme_file.hpp"
 #include "grid/retirement.hpp"
 #include "net/goose/station_lan_file.hpp"
 
@@ -78,8 +78,9 @@ ComputedTable compute_provisioned_default(const GridModel& grid, const Settings&
 }
 
 void write_node_files(std::span<const NodeFiles> nodes, const SchemeLayout& layout,
-                      const ComputedTable& local_default, const std::filesystem::path& deployment) {
-  const Bytes default_table = encode_table_image(make_default_image(local_default));
+                      const ComputedTable& local_default, const OutputSwitch& output_switch,
+                      const std::filesystem::path& deployment) {
+  const Bytes default_table = encode_table_image(make_default_image(local_default, output_switch));
   FileWriter writer;
   SchemeLayout node_layout = layout;
   for (const auto& [file, wan, station_lan, node_timing] : nodes) {

@@ -2,9 +2,9 @@
 
 // The files of a node that follow from the grid model and the inventory.
 
-#include "admin/config/node_file.hpp"
 #include "admin/provisioning/provisioning.hpp"
-#include "arming/reporting/table_details.hpp"
+#include "arming/types/table_details.hpp"
+#include "config/node_file.hpp"
 
 namespace ras {
 
@@ -25,6 +25,7 @@ ComputedTable compute_provisioned_default(const GridModel& grid, const Settings&
 
 /// A controller's log starts from its first local default, so that one is never replaced.
 void write_node_files(std::span<const NodeFiles> nodes, const SchemeLayout& layout,
-                      const ComputedTable& local_default, const std::filesystem::path& deployment);
+                      const ComputedTable& local_default, const OutputSwitch& output_switch,
+                      const std::filesystem::path& deployment);
 
 }  // namespace ras

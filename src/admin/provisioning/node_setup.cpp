@@ -73,8 +73,9 @@ std::vector<std::vector<UnitConfig>> group_units_by_substation(const GridModel& 
   return units;
 }
 
-TableImage make_default_image(const ComputedTable& computed) {
+TableImage make_default_image(const ComputedTable& computed, const OutputSwitch& output_switch) {
   TableImage image = make_table_image(computed);
+  image.header.output_switch = output_switch;
   image.id.digest_prefix = get_digest_prefix(compute_digest(encode_table_image(image)));
   return image;
 }

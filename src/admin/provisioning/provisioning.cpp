@@ -3,10 +3,6 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/accounts/secrets.hpp"
-#include "admin/config/client_profile.hpp"
-#include "admin/config/file_names.hpp"
-#include "admin/config/first_feeders.hpp"
-#include "admin/config/key_files.hpp"
 #include "admin/provisioning/certificates.hpp"
 #include "admin/provisioning/deployment_users.hpp"
 #include "admin/provisioning/file_writer.hpp"
@@ -16,6 +12,10 @@
 #include "base/csv/csv_table.hpp"
 #include "base/errors.hpp"
 #include "base/files.hpp"
+#include "config/client_profile.hpp"
+#include "config/file_names.hpp"
+#include "config/first_feeders.hpp"
+#include "config/key_files.hpp"
 #include "grid/grid_file.hpp"
 
 namespace ras {
@@ -97,7 +97,8 @@ InitialCredentials provision_deployment(const GridModel& grid, const Settings& s
     layout.timing = plan.timing;
     layout.deployment_id = derive_deployment_id(master_secret);
     const ComputedTable local_default = compute_provisioned_default(grid, settings);
-    write_node_files(list_node_files(grid, plan), layout, local_default, output_directory);
+    write_node_files(list_node_files(grid, plan), layout, local_default, plan.output_switch,
+                     output_directory);
     write_controller_files(grid, settings, local_default.details, plan, output_directory);
     for (std::uint32_t index = 0; index < counts.controllers; ++index) {
       FileWriter::write(get_node_directory(output_directory, {Role::controller, index}) /

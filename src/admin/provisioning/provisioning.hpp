@@ -2,10 +2,11 @@
 
 // Writes each node's keys, configuration and local default; see docs/reference/configuration.md.
 
-#include "admin/config/controller_config.hpp"
 #include "admin/provisioning/deployment_directory.hpp"
-#include "arming/settings.hpp"
+#include "arming/types/settings.hpp"
+#include "config/controller_config.hpp"
 #include "grid/grid_model.hpp"
+#include "scheme/protocol/output_switch.hpp"
 
 namespace ras {
 
@@ -26,6 +27,8 @@ struct DeploymentPlan {
   /// Random if absent. The hosts of a test bed set it, so that each derives the same keys.
   std::optional<SecretKey> master_secret;
   timing::Settings timing;
+  /// What a substation obeys until it knows a later position.
+  OutputSwitch output_switch;
 };
 
 /// The initial engineer account, which has random secrets.

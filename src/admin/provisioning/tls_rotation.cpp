@@ -1,10 +1,10 @@
 #include "admin/provisioning/tls_rotation.hpp"
 
-#include "admin/config/file_names.hpp"
 #include "admin/provisioning/certificates.hpp"
 #include "admin/provisioning/file_writer.hpp"
 #include "base/errors.hpp"
 #include "base/files.hpp"
+#include "config/file_names.hpp"
 
 namespace ras {
 namespace {

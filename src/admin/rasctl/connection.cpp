@@ -3,9 +3,9 @@
 #include <sstream>
 
 #include "admin/accounts/secrets.hpp"
-#include "admin/config/client_profile.hpp"
 #include "base/errors.hpp"
 #include "base/files.hpp"
+#include "config/client_profile.hpp"
 #include "grid/grid_file.hpp"
 
 namespace ras::rasctl {

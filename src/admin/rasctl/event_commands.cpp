@@ -34,14 +34,15 @@ void list_events(Session& session, const ListArguments& arguments) {
   session.print_result(
       session.get_connection().fetch_items("/events", arguments.limit), [&](const Json& items) {
         TextTable table({"EVENT", "DETECTED", "CONTINGENCY", "VERSION", "TARGETS", "TRIPPED", "MW",
-                         "UNIT MW", "LATENCY MS"});
+                         "UNIT MW", "LATENCY MS", "BLOCKED MW"});
         for (const Json& event : items) {
           table.add_row({event.at("event_id"), format_time(event.at("detected_at_us")),
                          describe_event_subject(event), event.at("version"),
                          event.at("target_count"), event.at("status_counts").at("tripped"),
                          format_decimal(event.at("tripped_mw")),
                          format_decimal(event.value("tripped_unit_mw", Json())),
-                         format_decimal(event.at("latency_ms"))});
+                         format_decimal(event.at("latency_ms")),
+                         format_decimal(event.value("blocked_mw", Json()))});
         }
         table.print();
       });
@@ -61,13 +62,14 @@ void list_episodes(Session& session, const ListArguments& arguments) {
   session.print_result(
       session.get_connection().fetch_items("/episodes", arguments.limit), [](const Json& items) {
         TextTable table({"DETECTED", "VERSION", "ENTRY MW", "TRIPPED MW", "FEEDERS", "MAKE-UP",
-                         "UNIT MW", "EVENTS"});
+                         "UNIT MW", "BLOCKED MW", "EVENTS"});
         for (const Json& episode : items) {
           table.add_row(
               {format_time(episode.at("detected_at_us")), episode.at("version"),
                format_decimal(episode.at("entry_mw")), format_decimal(episode.at("tripped_mw")),
                episode.at("tripped_feeders").size(), episode.at("makeup_feeders").size(),
-               format_decimal(episode.value("tripped_unit_mw", Json())), episode.at("event_ids")});
+               format_decimal(episode.value("tripped_unit_mw", Json())),
+               format_decimal(episode.value("blocked_mw", Json())), episode.at("event_ids")});
         }
         table.print();
       });
@@ -166,6 +168,9 @@ void print_event_report(const Json& event, bool lists_all) {
   if (const Json cause = event.value("commanded_by", Json()); !cause.is_null()) {
     totals.add_row({"Tripped by the scheme for", cause});
   }
+  if (event.value("is_monitor_only", false)) {
+    totals.add_row({"Outputs", "MONITOR-ONLY: a blocked target would have opened"});
+  }
   totals.add_row({"Detected", format_time(event.at("detected_at_us"))});
   totals.add_row({event.value("is_version_stated", true) ? "Version" : "Version (derived)",
                   event.at("version")});
@@ -184,6 +189,9 @@ void print_event_report(const Json& event, bool lists_all) {
     totals.add_row({"Episode", episode.at("event_ids")});
     totals.add_row({"  entry (MW)", format_decimal(episode.at("entry_mw"))});
     totals.add_row({"  tripped (MW)", format_decimal(episode.at("tripped_mw"))});
+    if (episode.value("blocked_mw", 0.0) != 0) {
+      totals.add_row({"  blocked (MW)", format_decimal(episode.at("blocked_mw"))});
+    }
     totals.add_row({"  make-up feeders", episode.at("makeup_feeders").size()});
     if (!episode.value("entry_units", Json::array()).empty()) {
       totals.add_row({"  units in the entry (MW)", format_decimal(episode.at("entry_unit_mw"))});

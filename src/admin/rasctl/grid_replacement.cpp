@@ -3,10 +3,10 @@
 #include <map>
 #include <set>
 
-#include "admin/config/file_names.hpp"
-#include "admin/config/scheme_file.hpp"
 #include "admin/provisioning/deployment_directory.hpp"
 #include "admin/registers/register_zones.hpp"
+#include "config/file_names.hpp"
+#include "config/scheme_file.hpp"
 #include "grid/asset_keys.hpp"
 #include "grid/change/model_merge.hpp"
 #include "grid/grid_file.hpp"

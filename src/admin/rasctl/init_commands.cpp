@@ -9,11 +9,13 @@ namespace {
 struct InitArguments : SchemeFiles {
   std::string inventory_file;
   std::string output;
+  bool is_monitor_only = false;
 };
 
 void initialize_deployment(Session& session, const InitArguments& arguments) {
   auto [grid, settings] = load_scheme(arguments);
-  const DeploymentPlan plan = load_inventory(arguments.inventory_file, grid);
+  DeploymentPlan plan = load_inventory(arguments.inventory_file, grid);
+  plan.output_switch.is_monitor_only = arguments.is_monitor_only;
   const InitialCredentials credentials =
       provision_deployment(grid, settings, plan, arguments.output);
   session.may_have_changed_deployment = true;
@@ -21,12 +23,16 @@ void initialize_deployment(Session& session, const InitArguments& arguments) {
   const std::vector<std::string> detection = summarize_detection(grid, plan);
   const Json result{{"node_count", plan.nodes.size()},
                     {"detection", detection},
+                    {"is_monitor_only", arguments.is_monitor_only},
                     {"profile", credentials.profile_file.string()},
                     {"user", credentials.user},
                     {"password", credentials.password}};
   session.print_result(result, [&](const Json&) {
     for (const std::string& sentence : detection) {
       fmt::print("{}\n", sentence);
+    }
+    if (arguments.is_monitor_only) {
+      fmt::print("Every node starts monitor-only, until `rasctl monitor-only off`.\n");
     }
     fmt::print(
         "Provisioned {} nodes under {}/nodes.\nProfile:  {}\nUser:     {}\n"
@@ -61,6 +67,8 @@ void add_init_commands(CLI::App& app, Session& session) {
   add_scheme_options(init, init_arguments);
   init.add_option("--inventory", init_arguments.inventory_file, "Each node's addresses")
       ->required();
+  init.add_flag("--monitor-only", init_arguments.is_monitor_only,
+                "Start with every output blocked");
   init.add_option("-o,--output-directory", init_arguments.output, "Absent or empty")->required();
 }
 

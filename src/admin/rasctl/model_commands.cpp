@@ -273,7 +273,13 @@ void provision_model(Session& session, const ModelArguments& arguments) {
   check_deployment(session, arguments.deployment);
   const Json revision = fetch_revision(session);
   const GridModel grid = parse_revision_grid(revision);
-  const DeploymentPlan plan = load_plan(arguments.inventory_file, grid);
+  DeploymentPlan plan = load_plan(arguments.inventory_file, grid);
+  // A controller of the previous release has no switch.
+  if (session.get_connection().fetch_json("/status").contains("is_monitor_only")) {
+    const Json state = session.get_connection().fetch_json("/monitor-only");
+    plan.output_switch = {TimePoint(Duration(state.at("changed_at_us").get<std::int64_t>())),
+                          state.at("is_monitor_only")};
+  }
   const Settings settings = fetch_settings(session).settings;
   validate_settings(grid, settings);
   const DeployedModel model{revision.at("revision"),

@@ -2,7 +2,7 @@
 
 #include "admin/provisioning/inventory.hpp"
 #include "admin/rasctl/grid_replacement.hpp"
-#include "arming/model_conversion.hpp"
+#include "arming/estimation/model_conversion.hpp"
 #include "grid/change/model_merge.hpp"
 #include "grid/detector_sites.hpp"
 #include "grid/element_names.hpp"

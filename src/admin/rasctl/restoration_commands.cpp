@@ -10,6 +10,9 @@ namespace {
 struct RestorationArguments {
   std::vector<std::string> zones;
   bool is_for_all = false;
+  std::optional<double> load_mw;
+  std::vector<std::string> feeders;
+  bool is_preview = false;
   std::vector<std::string> confirmed_feeders;
   std::vector<std::string> forced_feeders;
   double interval_s = 30;
@@ -157,10 +160,95 @@ void restore_named_feeders(Session& session, const RestorationArguments& argumen
   session.print_result(reply, [&](const Json&) { print_outcome(session, reply); });
 }
 
+void print_reserve(const Json& document) {
+  const auto format_reserve = [&](const char* member) {
+    return document.at(member).is_null() ? "not known yet" : format_decimal(document.at(member));
+  };
+  TextTable totals;
+  totals.add_row({"Shed (MW)", format_decimal(document.at("shed_mw"))});
+  totals.add_row({"Reserve (MW)", format_reserve("reserve_mw")});
+  totals.add_row({"Largest step (MW)", format_reserve("step_mw")});
+  totals.print();
+  fmt::print("\n");
+}
+
+void show_reserve(Session& session) {
+  session.print_result(
+      session.get_connection().fetch_json("/shed-feeders"), [&](const Json& document) {
+        print_reserve(document);
+        const GridModel& grid = session.get_grid();
+        TextTable table({"FEEDER", "NAME", "ZONE", "MW", "CAUSE", "OPENED", "OBSTACLE"});
+        for (const Json& shed : document.at("feeders")) {
+          const FeederId feeder = shed.at("feeder");
+          table.add_row({feeder, format_feeder_name(session, feeder),
+                         grid.zones.at(grid.get_feeder_zone(feeder)).name,
+                         format_decimal(shed.at("load_mw")), shed.at("cause"),
+                         format_time(shed.at("opened_at_us")), shed.at("obstacle")});
+        }
+        table.print("No feeder is shed.");
+      });
+}
+
+void print_restoration_preview(Session& session, const Json& preview) {
+  print_reserve(preview);
+  TextTable table({"FEEDER", "NAME", "MW"});
+  for (std::size_t index = 0; index < preview.at("feeders").size(); ++index) {
+    const FeederId feeder = preview.at("feeders")[index];
+    table.add_row({feeder, format_feeder_name(session, feeder),
+                   format_decimal(preview.at("feeder_loads_mw").at(index))});
+  }
+  table.print("No feeder would close.");
+  if (!preview.at("hold").is_null()) {
+    fmt::print("\nThey would wait: {}.\n", format_value(preview.at("hold")));
+  }
+  std::fflush(stdout);
+}
+
+/// The command names the previewed feeders, so that no other can close.
+void restore_selection(Session& session, const RestorationArguments& arguments) {
+  if (arguments.zones.size() > 1) {
+    throw InputError("--mw and --preview take one --zone, not {}", arguments.zones.size());
+  }
+  session.get_connection().require_current_reads();
+  Json request = Json::object();
+  if (arguments.load_mw) {
+    request["load_mw"] = *arguments.load_mw;
+  }
+  for (const std::string& zone : arguments.zones) {
+    request["zone"] = session.resolve_zone(zone);
+  }
+  for (const std::string& feeder : arguments.feeders) {
+    request["feeders"].push_back(session.resolve_feeder(feeder));
+  }
+  const Json preview = session.get_connection().send_json("POST", "/restorations/preview", request);
+  if (arguments.is_preview || !session.options.is_json) {
+    session.print_result(preview,
+                         [&](const Json&) { print_restoration_preview(session, preview); });
+  }
+  if (arguments.is_preview) {
+    return;
+  }
+  const Json& reserve_mw = preview.at("reserve_mw");
+  confirm_action(
+      arguments.is_confirmed,
+      fmt::format("Close {} feeders with {} MW? The reserve is {}.", preview.at("feeders").size(),
+                  format_decimal(preview.at("load_mw")),
+                  reserve_mw.is_null() ? "not known yet" : format_decimal(reserve_mw) + " MW"));
+  Json reply =
+      session.get_connection().send_json("POST", "/restorations",
+                                         {{"feeders", preview.at("feeders")},
+                                          {"expected_shed_revision", preview.at("shed_revision")},
+                                          {"comment", arguments.comment}});
+  wait_for_outcome(session, reply);
+  session.print_result(reply, [&](const Json&) { print_outcome(session, reply); });
+}
+
 void restore_load(Session& session, const RestorationArguments& arguments) {
   const bool has_names = !arguments.confirmed_feeders.empty() || !arguments.forced_feeders.empty();
   if (has_names) {
     restore_named_feeders(session, arguments);
+  } else if (arguments.load_mw || !arguments.feeders.empty() || arguments.is_preview) {
+    restore_selection(session, arguments);
   } else {
     restore_zones(session, arguments);
   }
@@ -170,27 +258,37 @@ void restore_load(Session& session, const RestorationArguments& arguments) {
 
 void add_restoration_commands(CLI::App& app, Session& session) {
   auto [restore, arguments] = add_command(
-      app, "restore", "Reclose shed feeders, one zone at a time", session, restore_load);
+      app, "restore", "Reclose shed feeders, by zone, by MW or by name", session, restore_load);
   add_comment_option(restore, arguments.comment);
   auto* const scope = restore.add_option_group("scope")->require_option(1, 2);
   auto* const zone = scope->add_option("--zone", arguments.zones, "These zones, in this order");
   auto* const all =
       scope->add_flag("--all", arguments.is_for_all, "Every zone, in reverse shed priority")
           ->excludes(zone);
+  auto* const load =
+      scope->add_option("--mw", arguments.load_mw, "Up to this load, in reverse shed priority")
+          ->check(CLI::Range(0.001, 1e7))
+          ->excludes(all);
+  auto* const feeder = scope->add_option("--feeder", arguments.feeders, "Only these feeders")
+                           ->excludes(zone, all, load);
+  auto* const preview = restore.add_flag("--preview", arguments.is_preview,
+                                         "Show the reserve and the feeders, and close nothing");
   scope
       ->add_option("--confirm", arguments.confirmed_feeders,
                    "Only these feeders of `unproven`, each as FEEDER or FEEDER@OPENING, on which "
                    "no crew works")
-      ->excludes(zone, all);
+      ->excludes(zone, all, load, feeder, preview);
   scope
       ->add_option("--force", arguments.forced_feeders,
                    "Only these feeders, even if the pickup of one exceeds a step")
-      ->excludes(zone, all);
+      ->excludes(zone, all, load, feeder, preview);
   restore.add_option("--interval-s", arguments.interval_s, "The wait between zones")
       ->check(CLI::Range(0, 3600))
       ->capture_default_str();
-  restore.add_flag("-y,--yes", arguments.is_confirmed, "Do not ask, with --confirm or --force");
+  restore.add_flag("-y,--yes", arguments.is_confirmed,
+                   "Do not ask, with --mw, --feeder, --confirm or --force");
 
+  add_command(app, "reserve", "Show the reserve and the shed feeders", session, show_reserve);
   add_command(app, "unproven", "List the shed feeders that close only on a confirmation", session,
               list_unproven_openings);
 }

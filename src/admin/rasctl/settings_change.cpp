@@ -1,6 +1,6 @@
 #include "admin/rasctl/settings_change.hpp"
 
-#include "arming/exemptions.hpp"
+#include "arming/types/exemptions.hpp"
 #include "grid/element_names.hpp"
 
 namespace ras::rasctl {

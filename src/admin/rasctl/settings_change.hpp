@@ -3,7 +3,7 @@
 // The steps that `settings set`, `settings rollback` and `import` share.
 
 #include "admin/rasctl/command.hpp"
-#include "arming/settings.hpp"
+#include "arming/types/settings.hpp"
 
 namespace ras::rasctl {
 

@@ -1,6 +1,6 @@
 #include "admin/rasctl/settings_change.hpp"
 #include "admin/registers/unit_register.hpp"
-#include "arming/exemptions.hpp"
+#include "arming/types/exemptions.hpp"
 
 namespace ras::rasctl {
 namespace {

@@ -34,9 +34,20 @@ void print_status(Connection& connection, const Json& status) {
     }
   }
   TextTable table;
-  table.add_row({"Scheme", status.at("is_armed") == true ? "armed" : "NOT ARMED"});
+  const bool is_armed = status.at("is_armed") == true;
+  table.add_row({"Scheme", status.value("is_monitor_only", Json()) == true
+                               ? fmt::format("MONITOR-ONLY: every output is blocked{}",
+                                             is_armed ? "" : "; NO CURRENT TABLE")
+                           : is_armed ? "armed"
+                                      : "NOT ARMED"});
+  if (const Json count = status.value("monitor_only_unconfirmed_count", Json()); count > 0) {
+    table.add_row(
+        {"Monitor-only switch", fmt::format("UNCONFIRMED by {} substations", count.dump())});
+  }
   if (!active.is_null()) {
-    table.add_row({"Contingencies", describe_protection(connection)});
+    table.add_row({status.value("is_monitor_only", Json()) == true ? "Contingencies, if released"
+                                                                   : "Contingencies",
+                   describe_protection(connection)});
   }
   table.add_row(
       {"Controller",

@@ -4,7 +4,7 @@
 
 #include "admin/rasctl/command.hpp"
 #include "admin/registers/name_index.hpp"
-#include "arming/reporting/alarm_text.hpp"
+#include "arming/types/alarm_text.hpp"
 
 namespace ras::rasctl {
 namespace {
@@ -96,11 +96,12 @@ Json describe_units(const Json& row) {
 
 void print_groups(const GridModel& grid, const Json& groups) {
   TextTable table({"GROUP", "CONTINGENCIES", "ASSURANCE", "PROTECTION", "ARMED MW", "SHORTFALL MW",
-                   "FEEDERS", "UNIT MW", "MW BY ZONE"});
+                   "FEEDERS", "UNIT MW", "UF PLAN %", "MW BY ZONE"});
   for (const Json& row : groups) {
     table.add_row({row.at("name"), row.at("contingencies"), row.at("assurance"),
                    describe_protection(row), format_decimal(row.at("armed_mw")),
                    describe_shortfall(row), row.at("feeder_count"), describe_units(row),
+                   format_decimal(row.value("underfrequency_percent", Json())),
                    summarize_zones(grid, row.at("zone_mw"))});
   }
   if (!groups.empty()) {
@@ -125,6 +126,18 @@ void print_advice(const GridModel& grid, const Json& matrix) {
   table.print("The table has no generator advice.");
 }
 
+void print_stages(const Json& stages) {
+  TextTable table({"UF STAGE HZ", "MW", "RESERVED MW"});
+  for (const Json& stage : stages) {
+    table.add_row({stage.at("frequency_hz"), format_decimal(stage.at("load_mw")),
+                   format_decimal(stage.at("reserved_mw"))});
+  }
+  if (!stages.empty()) {
+    fmt::print("\n");
+    table.print();
+  }
+}
+
 void print_matrix(const GridModel& grid, const Json& matrix) {
   fmt::print("Version {}: {} cases verified, {} alarmed; sets of more than {} are unverified\n\n",
              format_value(matrix.at("table").at("version")),
@@ -132,16 +145,18 @@ void print_matrix(const GridModel& grid, const Json& matrix) {
              format_value(matrix.at("alarmed_case_count")),
              format_value(matrix.at("max_verified_size")));
   TextTable table({"ID", "CONTINGENCY", "STATE", "PROTECTION", "FLOW MW", "REQUIRED MW", "ARMED MW",
-                   "SHORTFALL MW", "FEEDERS", "UNIT MW", "VERIFIED BY", "MW BY ZONE"});
+                   "SHORTFALL MW", "FEEDERS", "UNIT MW", "UF PLAN %", "VERIFIED BY", "MW BY ZONE"});
   for (const Json& row : matrix.at("contingencies")) {
     table.add_row({row.at("contingency"), grid.contingencies.at(row.at("contingency")).name,
                    row.at("state"), describe_protection(row), format_decimal(row.at("flow_mw")),
                    format_decimal(row.at("required_mw")), format_decimal(row.at("armed_mw")),
                    describe_shortfall(row), row.at("feeder_count"), describe_units(row),
+                   format_decimal(row.value("underfrequency_percent", Json())),
                    describe_verification(row), summarize_zones(grid, row.at("zone_mw"))});
   }
   table.print();
   print_groups(grid, matrix.at("groups"));
+  print_stages(matrix.value("underfrequency_stages", Json::array()));
   print_advice(grid, matrix);
 }
 

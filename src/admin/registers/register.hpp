@@ -3,7 +3,7 @@
 // The operator's own lists, as CSV; docs/reference/rasctl.md gives their columns. A register
 // describes equipment, which is part of the grid model, and settings, which can be imported alone.
 
-#include "arming/exemptions.hpp"
+#include "arming/types/exemptions.hpp"
 #include "base/csv/csv_table.hpp"
 
 namespace ras {

@@ -7,7 +7,7 @@
 
 #include "admin/registers/element_index.hpp"
 #include "admin/registers/register.hpp"
-#include "arming/exemptions.hpp"
+#include "arming/types/exemptions.hpp"
 #include "base/errors.hpp"
 #include "grid/trippable_units.hpp"
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "arming/ac/ac_findings.hpp"
-#include "arming/ac/ac_study.hpp"
+#include "arming/network/ac_study.hpp"
 
 namespace ras {
 

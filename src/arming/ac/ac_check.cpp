@@ -6,10 +6,10 @@
 #include "arming/ac/ac_pair_screen.hpp"
 #include "arming/ac/ac_pairs.hpp"
 #include "arming/ac/ac_violations.hpp"
-#include "arming/parallel_for.hpp"
-#include "arming/reporting/alarm_text.hpp"
+#include "arming/optimization/table_plan.hpp"
 #include "arming/reporting/generator_advice.hpp"
-#include "arming/table_plan.hpp"
+#include "arming/types/alarm_text.hpp"
+#include "base/parallel_for.hpp"
 #include "grid/ac_data.hpp"
 #include "scheme/table/entry.hpp"
 
@@ -36,8 +36,18 @@ class SingleCheck {
       const AcCase ac_case = study.solve_case({&id, 1}, entry, units);
       result_ = ac_case.result;
       screen.set_single(id, ac_case);
-      unhandled_ = aim_ == Aim::none ? std::vector<AcViolation>{}
-                                     : list_violations(study, ac_case, settings, has_inherited_);
+      const bool needs_guards = !has_inherited_ && violations_.empty() && !entry.empty();
+      unhandled_ = aim_ == Aim::none
+                       ? std::vector<AcViolation>{}
+                       : list_violations(study, ac_case, settings, has_inherited_ || needs_guards);
+      guards_.clear();
+      std::erase_if(unhandled_, [&](const AcViolation& item) {
+        const bool is_guard = needs_guards && item.target_mw <= item.present_mw;
+        if (is_guard) {
+          guards_.push_back({item.bus_relief, item.target_mw});
+        }
+        return is_guard;
+      });
       entry_ = std::move(entry);
     }
   }
@@ -74,6 +84,8 @@ class SingleCheck {
     return requirements;
   }
 
+  /// See AcFindings::guarded_corrections.
+  std::vector<ShedRequirement> extract_guards() { return std::move(guards_); }
   AcFinding get_finding() const { return {result_, !violations_.empty()}; }
   const std::vector<FeederId>& get_entry() const { return *entry_; }
 
@@ -97,6 +109,7 @@ class SingleCheck {
   /// Those of entry_ that are not requirements yet.
   std::vector<AcViolation> unhandled_;
   std::vector<AcViolation> violations_;
+  std::vector<ShedRequirement> guards_;
   Aim aim_ = Aim::target;
   bool has_inherited_ = false;
 };
@@ -260,17 +273,28 @@ AcFindings run_ac_check(const GridModel& model, const GridSnapshot& snapshot,
                                                corrections.branch_limits_mw));
     }
   }
+  AcCorrections& guarded = findings.guarded_corrections.emplace(corrections);
+  for (const ContingencyId id : secure_singles) {
+    if (!findings.singles[id].is_corrected) {
+      guarded.set_requirements(id, checks[id].get_units(), checks[id].get_check().extract_guards());
+    }
+  }
   findings.suspect_pairs = screen.list_suspects(secure_singles);
   return findings;
 }
 
-UnitCandidates search_checked_candidates(const GridModel& model, const GridSnapshot& snapshot,
-                                         const Settings& settings, ComputeOptions options) {
+AcCorrections compute_unit_search_limits(const GridModel& model, const GridSnapshot& snapshot) {
   AcCorrections corrections;
   if (model.ac && !model.trippable_units.empty()) {
     corrections.branch_limits_mw =
         AcStudy(model, make_operating_point(model, snapshot)).compute_branch_limits_mw();
   }
+  return corrections;
+}
+
+UnitCandidates search_checked_candidates(const GridModel& model, const GridSnapshot& snapshot,
+                                         const Settings& settings, ComputeOptions options) {
+  const AcCorrections corrections = compute_unit_search_limits(model, snapshot);
   options.ac_corrections = &corrections;
   return search_unit_candidates(model, snapshot, settings, options);
 }

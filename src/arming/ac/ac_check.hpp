@@ -17,6 +17,9 @@ AcFindings run_ac_check(const GridModel& model, const GridSnapshot& snapshot,
 ComputedTable compute_checked_table(const GridModel& model, const GridSnapshot& snapshot,
                                     const Settings& settings, const ComputeOptions& options = {});
 
+/// The AC limits of the branches, and no other correction. Empty without AC data or units.
+AcCorrections compute_unit_search_limits(const GridModel& model, const GridSnapshot& snapshot);
+
 /// search_unit_candidates within the branch limits that the check starts with.
 UnitCandidates search_checked_candidates(const GridModel& model, const GridSnapshot& snapshot,
                                          const Settings& settings, ComputeOptions options);

@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 
-#include "arming/reporting/alarm_text.hpp"
+#include "arming/ac/table_subset.hpp"
 #include "arming/reporting/generator_advice.hpp"
-#include "arming/sort_unique.hpp"
+#include "arming/types/alarm_text.hpp"
+#include "base/parallel_for.hpp"
+#include "base/sort_unique.hpp"
 #include "scheme/table/entry.hpp"
 
 namespace ras {
@@ -12,6 +14,8 @@ namespace {
 
 /// Lets the same feeders meet an inherited requirement after their load has drifted down.
 constexpr double inherited_share = 0.98;
+/// Of a zone's load. After a larger change, the relief that an entry needed says little.
+constexpr double max_guarded_change_share = 0.1;
 
 /// Whether only drift separates the states: no element or feeder has switched, and no zone's loads
 /// or unit's output has moved by more than the fraction tolerance.
@@ -67,13 +71,21 @@ void add_alarmed_cases(std::vector<ContingencySet> cases, TableDetails& details)
 }
 
 void report_findings(const GridModel& model, const Settings& settings, const AcFindings& findings,
-                     const OperatingPoint& point, ComputedTable& computed) {
+                     const OperatingPoint& point, std::size_t thread_count,
+                     ComputedTable& computed) {
   const bool is_current = findings.point && is_same_state(model, *findings.point, point,
                                                           settings.branch_margin_percent / 100);
   TableDetails& details = computed.details;
   const std::vector<double>& limits_mw = findings.corrections.branch_limits_mw;
   details.ac = {{limits_mw.begin(), limits_mw.end()}, findings.singles};
   append(details.alarms, findings.alarms);
+  const ArmingTable singles = is_current ? copy_small_terms(computed.table, 1) : ArmingTable{};
+  run_parallel_for(findings.singles.size(), thread_count, [&](ContingencyId id) {
+    details.ac.singles[id].is_stale =
+        !is_current ||
+        !findings.corrections.is_checked(id, get_test_units(computed.table.common, id)) ||
+        get_test_entry(singles, id) != findings.corrections.checked_entries[id];
+  });
   std::vector<ContingencySet> alarmed_cases;
   for (ContingencyId id = 0; id < findings.singles.size(); ++id) {
     AcFinding& finding = details.ac.singles[id];
@@ -81,10 +93,6 @@ void report_findings(const GridModel& model, const Settings& settings, const AcF
       finding = {};
       continue;
     }
-    finding.is_stale =
-        !is_current ||
-        !findings.corrections.is_checked(id, get_test_units(computed.table.common, id)) ||
-        get_test_entry(computed.table, id) != findings.corrections.checked_entries[id];
     if (finding.result.has_failed() && details.contingencies[id].is_secure()) {
       alarmed_cases.push_back({id});
       ContingencyDetails& single = details.contingencies[id];
@@ -132,12 +140,13 @@ AcFindings inherit_ac_findings(const GridModel& model, const ComputedTable& comp
   const std::vector<float>& limits_mw = details.ac.branch_limits_mw;
   AcFindings findings{.corrections = {{limits_mw.begin(), limits_mw.end()}},
                       .singles = details.ac.singles};
+  const ArmingTable singles = copy_small_terms(computed.table, 1);
   findings.corrections.requirements.resize(findings.singles.size());
   for (ContingencyId id = 0; id < findings.singles.size(); ++id) {
     const UnitSet& units =
         findings.corrections.checked_units.emplace_back(get_test_units(computed.table.common, id));
     if (findings.singles[id].is_corrected) {
-      const std::vector<FeederId> entry = get_test_entry(computed.table, id);
+      const std::vector<FeederId> entry = get_test_entry(singles, id);
       ShedRequirement requirement{std::vector<float>(model.buses.size()),
                                   inherited_share * get_total_mw(details, entry)};
       for (const FeederId feeder : entry) {
@@ -155,9 +164,12 @@ AcFindings inherit_ac_findings(const GridModel& model, const ComputedTable& comp
 ComputedTable compute_corrected_table(const GridModel& model, const GridSnapshot& snapshot,
                                       const Settings& settings, ComputeOptions options,
                                       const AcFindings& findings) {
-  options.ac_corrections = &findings.corrections;
+  const OperatingPoint point = make_operating_point(model, snapshot);
+  const bool uses_guards = findings.guarded_corrections && findings.point &&
+                           is_same_state(model, *findings.point, point, max_guarded_change_share);
+  options.ac_corrections = uses_guards ? &*findings.guarded_corrections : &findings.corrections;
   ComputedTable computed = compute_table(model, snapshot, settings, options);
-  report_findings(model, settings, findings, make_operating_point(model, snapshot), computed);
+  report_findings(model, settings, findings, point, options.thread_count, computed);
   return computed;
 }
 

@@ -2,7 +2,7 @@
 
 // The outcome of one AC check, and its use in a table of the same or a later state.
 
-#include "arming/compute_table.hpp"
+#include "arming/calculation/compute_table.hpp"
 #include "arming/estimation/operating_point.hpp"
 
 namespace ras {
@@ -17,6 +17,10 @@ struct AcFindings {
   /// The state that was checked. If it is absent, every finding is stale.
   std::optional<OperatingPoint> point;
   AcCorrections corrections;
+  /// The same, and for each entry that has passed with no correction, the relief that it must keep
+  /// in order to pass. Otherwise a table removes feeders that only the AC solution still needs. It
+  /// applies until something switches.
+  std::optional<AcCorrections> guarded_corrections;
   /// By contingency, for the entries of corrections.checked_entries.
   std::vector<AcFinding> singles;
   std::map<ContingencyId, AcAdvice> advice;

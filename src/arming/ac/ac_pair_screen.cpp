@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "arming/sort_unique.hpp"
+#include "base/sort_unique.hpp"
 
 namespace ras {
 namespace {

@@ -6,7 +6,7 @@
 
 #include <Eigen/Core>
 
-#include "arming/ac/ac_study.hpp"
+#include "arming/network/ac_study.hpp"
 
 namespace ras {
 

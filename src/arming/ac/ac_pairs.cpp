@@ -1,25 +1,11 @@
 #include "arming/ac/ac_pairs.hpp"
 
-#include "arming/ac/ac_study.hpp"
-#include "arming/parallel_for.hpp"
+#include "arming/ac/table_subset.hpp"
+#include "arming/network/ac_study.hpp"
+#include "base/parallel_for.hpp"
 #include "scheme/table/entry.hpp"
 
 namespace ras {
-namespace {
-
-/// It has the same entries for pairs. Most terms are those of triples, and an entry reads them all.
-ArmingTable remove_triple_terms(ArmingTable table) {
-  for (ZoneSection& zone : table.zones) {
-    for (Constraint& constraint : zone.constraints) {
-      std::erase_if(constraint.terms,
-                    [](const Term& term) { return term.contingencies.size() > 2; });
-    }
-    std::erase_if(zone.constraints, [](const Constraint& item) { return item.terms.empty(); });
-  }
-  return table;
-}
-
-}  // namespace
 
 std::vector<ContingencySet> select_verified_pairs(const TableDetails& details,
                                                   std::vector<ContingencySet> pairs) {
@@ -40,7 +26,7 @@ std::map<ContingencySet, AcResult> find_failed_pairs(const GridModel& model,
     return {};
   }
   const AcStudy study(model, make_operating_point(model, computed.details));
-  const ArmingTable table = remove_triple_terms(computed.table);
+  const ArmingTable table = copy_small_terms(computed.table, 2);
   std::vector<AcResult> results(pairs.size());
   run_parallel_for(pairs.size(), thread_count, [&](std::size_t index) {
     const std::span members(pairs[index].begin(), pairs[index].end());

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "arming/reporting/table_details.hpp"
+#include "arming/types/table_details.hpp"
 #include "grid/grid_model.hpp"
 
 namespace ras {

@@ -2,8 +2,8 @@
 
 // Linearizes what an AC case violates, for the linear program of its entry.
 
-#include "arming/ac/ac_study.hpp"
-#include "arming/settings.hpp"
+#include "arming/network/ac_study.hpp"
+#include "arming/types/settings.hpp"
 
 namespace ras {
 

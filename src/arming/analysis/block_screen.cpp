@@ -6,6 +6,13 @@ namespace ras {
 namespace {
 
 constexpr Eigen::Index rows_per_block = BlockNorms::block_size;
+/// The norms are padded with 0 to a multiple of this.
+constexpr Eigen::Index blocks_per_group = 32;
+constexpr auto block_bits = [] {
+  std::array<std::uint32_t, blocks_per_group> bits{};
+  std::ranges::generate(bits, [index = 0]() mutable { return 1U << index++; });
+  return bits;
+}();
 /// As fractions of a limit. The screen leaves a closer case to the power flow, which rounds
 /// differently.
 constexpr float screen_tolerance = 1e-5F;
@@ -22,6 +29,10 @@ BlockNorms::BlockNorms(const DraftTable& table)
       outages_(singles_.size()),
       units_(table.get_common().units.size()),
       buses_(table.get_outages().get_sensitivities().get_bus_count()) {
+  for (const SingleEntry& single : table.get_singles()) {
+    const RankSet& members = single.shed.members;
+    member_counts_.push_back(members.count_shared(members));
+  }
   const OutageModel& outages = table.get_outages();
   const Eigen::Index count = outages.get_monitored_count();
   max_margins_ =
@@ -29,23 +40,27 @@ BlockNorms::BlockNorms(const DraftTable& table)
   const Eigen::ArrayXf spares =
       1 - min_spare_capacity / 10 - outages.get_base_flows().array().abs() - max_margins_;
   scales_ = spares.max(min_spare_capacity).inverse();
-  tight_blocks_.resize(count / rows_per_block);
-  for (Eigen::Index block = 0; block < tight_blocks_.size(); ++block) {
+  block_count_ = count / rows_per_block;
+  tight_blocks_.setZero((block_count_ + blocks_per_group - 1) / blocks_per_group *
+                        blocks_per_group);
+  for (Eigen::Index block = 0; block < block_count_; ++block) {
     tight_blocks_[block] =
         spares.segment<rows_per_block>(block * rows_per_block).minCoeff() < min_spare_capacity ? 1
                                                                                                : 0;
   }
 }
 
-BlockNorms::Operand BlockNorms::make_operand(const float* values, CachedNorms& cached) const {
-  std::call_once(cached.compute_flag, [&] {
+BlockNorms::Operand BlockNorms::make_operand(const float* values, const CachedNorms& cached) const {
+  const Eigen::ArrayXf& norms = cached.get_or_compute([&]() -> Eigen::ArrayXf {
     using Blocks = Eigen::Array<float, rows_per_block, Eigen::Dynamic>;
-    cached.norms = (Blocks::Map(values, rows_per_block, get_block_count()).abs() *
-                    Blocks::Map(scales_.data(), rows_per_block, get_block_count()))
-                       .colwise()
-                       .maxCoeff();
+    Eigen::ArrayXf padded = Eigen::ArrayXf::Zero(tight_blocks_.size());
+    padded.head(block_count_) = (Blocks::Map(values, rows_per_block, get_block_count()).abs() *
+                                 Blocks::Map(scales_.data(), rows_per_block, get_block_count()))
+                                    .colwise()
+                                    .maxCoeff();
+    return padded;
   });
-  return {values, cached.norms.data()};
+  return {values, norms.data()};
 }
 
 BlockNorms::Operand BlockNorms::get_single_effect(ContingencyId id) const {
@@ -74,16 +89,14 @@ bool BlockScreen::list_shed_operands(const ContingencySet& contingencies, const 
   // A single that is mostly within the others takes fewer columns than its overlap with them.
   ContingencySet counted;
   for (const ContingencyId id : contingencies) {
-    const RankSet& own = table_.get_singles()[id].shed.members;
+    const std::size_t count = norms_.get_member_count(id);
     const auto is_covered_by = [&](ContingencyId other) {
-      const RankSet& others = table_.get_singles()[other].shed.members;
-      const std::size_t count = own.count_shared(own);
-      return std::pair(others.count_shared(others), other) > std::pair(count, id) &&
-             2 * own.count_shared(others) > count;
+      return std::pair(norms_.get_member_count(other), other) > std::pair(count, id) &&
+             2 * table_.get_singles()[id].shed.members.count_shared(
+                     table_.get_singles()[other].shed.members) >
+                 count;
     };
-    if (!own.empty() && std::ranges::none_of(contingencies, [&](ContingencyId other) {
-          return other != id && is_covered_by(other);
-        })) {
+    if (count > 0 && std::ranges::none_of(contingencies, is_covered_by)) {
       counted.insert(id);
     }
   }
@@ -132,25 +145,34 @@ void BlockScreen::add_outage_operands(const Outage& outage, const ContingencySet
 }
 
 void BlockScreen::list_open_blocks() {
-  block_bounds_ = norms_.get_tight_blocks();
-  run_vectorized([operands = std::span<const WeightedOperand>(operands_),
-                  bounds = block_bounds_.data(), count = block_bounds_.size()] {
-    for (const WeightedOperand& item : operands) {
-      const float weight = std::abs(item.flow_weight) + item.margin_weight;
-      const float* const norms = item.operand.norms;
+  open_blocks_.clear();
+  run_vectorized([&, operands = std::span<const WeightedOperand>(operands_),
+                  tight_blocks = norms_.get_tight_blocks().data(),
+                  count = norms_.get_tight_blocks().size()] {
+    for (Eigen::Index begin = 0; begin < count; begin += blocks_per_group) {
+      std::array<float, blocks_per_group> group{};
+      float* const bounds = group.data();
+      for (const WeightedOperand& item : operands) {
+        const float weight = std::abs(item.flow_weight) + item.margin_weight;
+        const float* const norms = item.operand.norms + begin;
 #pragma omp simd
-      for (Eigen::Index block = 0; block < count; ++block) {
-        bounds[block] += weight * norms[block];
+        for (Eigen::Index block = 0; block < blocks_per_group; ++block) {
+          bounds[block] += weight * norms[block];
+        }
+      }
+      std::uint32_t open_bits = 0;
+#pragma omp simd reduction(| : open_bits)
+      for (Eigen::Index block = 0; block < blocks_per_group; ++block) {
+        open_bits |= bounds[block] + tight_blocks[begin + block] < 1 ? 0 : block_bits[block];
+      }
+      for (; open_bits != 0; open_bits &= open_bits - 1) {
+        if (const Eigen::Index block = begin + std::countr_zero(open_bits);
+            block < norms_.get_block_count()) {
+          open_blocks_.push_back(block);
+        }
       }
     }
   });
-  open_blocks_.resize(block_bounds_.size() + 1);
-  std::size_t open_count = 0;
-  for (Eigen::Index block = 0; block < block_bounds_.size(); ++block) {
-    open_blocks_[open_count] = block;
-    open_count += block_bounds_[block] < 1 ? 0 : 1;
-  }
-  open_blocks_.resize(open_count);
 }
 
 void BlockScreen::list_suspect_rows() {
@@ -180,7 +202,8 @@ void BlockScreen::list_suspect_rows() {
       }
       for (Eigen::Index row = 0; suspect_count > 0 && row < size; ++row) {
         if (!(margins[row] <= 1 - screen_tolerance)) {
-          suspect_rows_.push_back({static_cast<std::uint32_t>(begin + row), flows[row]});
+          suspect_rows_.push_back(
+              {static_cast<std::uint32_t>(begin + row), flows[row], margins[row]});
         }
       }
     };
@@ -191,8 +214,8 @@ void BlockScreen::list_suspect_rows() {
   });
 }
 
-bool BlockScreen::is_secure(const Outage& outage, const ContingencySet& contingencies,
-                            const RankSet& members) {
+bool BlockScreen::screen_entry(const Outage& outage, const ContingencySet& contingencies,
+                               const RankSet& members) {
   if (!list_shed_operands(contingencies, members)) {
     return false;
   }
@@ -207,11 +230,33 @@ bool BlockScreen::is_secure(const Outage& outage, const ContingencySet& continge
   if (!suspect_rows_.empty()) {
     table_.get_order().list_shed_loads(members, shed_loads_);
   }
-  return std::ranges::all_of(suspect_rows_, [&](const SuspectRow& item) {
-    return std::abs(item.flow) +
-               outage.compute_margin(item.row, shed_loads_, std::copysign(1.0F, item.flow)) <=
-           1 - screen_tolerance;
-  });
+  Loading worst{.fraction = 1 - screen_tolerance};
+  for (const auto [row, flow, max_fraction] : suspect_rows_) {
+    if (!(max_fraction <= worst.fraction)) {
+      const float direction = std::copysign(1.0F, flow);
+      const float margin = outage.compute_margin(row, shed_loads_, direction);
+      if (!(std::abs(flow) + margin <= worst.fraction)) {
+        worst = {row, direction, std::abs(flow) + margin, margin};
+      }
+    }
+  }
+  overload_.reset();
+  if (worst.fraction > 1 + screen_tolerance) {
+    if (!outage.get_units().empty()) {
+      worst.margin_slope = outage.compute_margin_slope(worst.row, shed_loads_, worst.direction);
+    }
+    overload_ = worst;
+  }
+  return overload_ || worst.fraction <= 1 - screen_tolerance;
+}
+
+double BlockScreen::compute_max_overload_mw() const {
+  double overload_mw = 0;
+  for (const SuspectRow& item : suspect_rows_) {
+    const double limit_mw = table_.get_outages().get_monitored({item.row}).limit_mw;
+    overload_mw = std::max(overload_mw, (std::abs(item.flow) - 1) * limit_mw);
+  }
+  return overload_mw;
 }
 
 }  // namespace ras

@@ -26,11 +26,14 @@ class BlockNorms {
   explicit BlockNorms(const DraftTable& table);
 
   /// Only whole blocks count, so the last rows are always evaluated.
-  Eigen::Index get_block_count() const { return tight_blocks_.size(); }
-  /// 1 for a block with a row that has no spare capacity, and otherwise 0.
+  Eigen::Index get_block_count() const { return block_count_; }
+  /// 1 for a block with a row that has no spare capacity, and otherwise 0. It is padded with 0.
   const Eigen::ArrayXf& get_tight_blocks() const { return tight_blocks_; }
   /// By monitored row: its margin with no outage, for any shed.
   const Eigen::ArrayXf& get_max_margins() const { return max_margins_; }
+
+  /// The feeders of a single entry.
+  std::size_t get_member_count(ContingencyId id) const { return member_counts_[id]; }
 
   Operand get_single_effect(ContingencyId id) const;
   Operand get_outage_column(ContingencyId id) const;
@@ -40,23 +43,22 @@ class BlockNorms {
   Operand get_capacity_slopes() const;
 
  private:
-  struct CachedNorms {
-    std::once_flag compute_flag;
-    Eigen::ArrayXf norms;
-  };
+  using CachedNorms = LazyValue<Eigen::ArrayXf>;
 
-  Operand make_operand(const float* values, CachedNorms& cached) const;
+  Operand make_operand(const float* values, const CachedNorms& cached) const;
 
   const DraftTable& table_;
+  std::vector<std::size_t> member_counts_;
+  Eigen::Index block_count_ = 0;
   Eigen::ArrayXf max_margins_;
   /// By row: the inverse of its spare capacity.
   Eigen::ArrayXf scales_;
   Eigen::ArrayXf tight_blocks_;
-  mutable std::vector<CachedNorms> singles_;
-  mutable std::vector<CachedNorms> outages_;
-  mutable std::vector<CachedNorms> units_;
-  mutable std::vector<CachedNorms> buses_;
-  mutable CachedNorms slopes_;
+  std::vector<CachedNorms> singles_;
+  std::vector<CachedNorms> outages_;
+  std::vector<CachedNorms> units_;
+  std::vector<CachedNorms> buses_;
+  CachedNorms slopes_;
 };
 
 /// Holds scratch space, so each thread needs its own.
@@ -65,10 +67,15 @@ class BlockScreen {
   /// Both arguments must outlive this.
   BlockScreen(const DraftTable& table, const BlockNorms& norms) : table_(table), norms_(norms) {}
 
-  /// True only if no branch is above its limit. It can also be false because a whole power flow
-  /// would be faster. members must contain the single entries of the contingencies, which are
-  /// those of outage, and must not split the grid.
-  bool is_secure(const Outage& outage, const ContingencySet& contingencies, const RankSet& members);
+  /// Returns false if a whole power flow would be faster, or must decide a close case. members must
+  /// contain the single entries of the contingencies, which are those of outage, and must not split
+  /// the grid.
+  bool screen_entry(const Outage& outage, const ContingencySet& contingencies,
+                    const RankSet& members);
+  /// After screen_entry has returned true: as OverloadSearch::find_overload.
+  const std::optional<Loading>& get_overload() const { return overload_; }
+  /// After screen_entry has returned true: as Outage::compute_max_overload_mw.
+  double compute_max_overload_mw() const;
 
  private:
   /// It adds flow_weight times its values to the flows, and margin_weight times their magnitudes to
@@ -82,6 +89,8 @@ class BlockScreen {
   struct SuspectRow {
     std::uint32_t row = 0;
     float flow = 0;
+    /// Its magnitude plus the bound on its margin.
+    float max_fraction = 0;
   };
 
   /// Returns false if there are too many.
@@ -94,12 +103,12 @@ class BlockScreen {
   const BlockNorms& norms_;
   std::vector<BusInjection> corrections_;
   std::vector<WeightedOperand> operands_;
-  Eigen::ArrayXf block_bounds_;
   /// The blocks that the norms do not clear.
   std::vector<Eigen::Index> open_blocks_;
   /// The rows that the bound on the margins does not clear.
   std::vector<SuspectRow> suspect_rows_;
   std::vector<ShedLoad> shed_loads_;
+  std::optional<Loading> overload_;
 };
 
 }  // namespace ras

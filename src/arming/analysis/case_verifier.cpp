@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "arming/sort_unique.hpp"
+#include "base/sort_unique.hpp"
 
 namespace ras {
 namespace {
@@ -16,6 +16,8 @@ constexpr double max_best_effort_cost = 12;
 constexpr double best_effort_share = 0.25;
 /// An explicit entry is the last resort, so it keeps close to the optimum.
 constexpr double nesting_weight = 0.25;
+/// A kept entry that needs more than this multiple of its load is planned again.
+constexpr double max_extension_ratio = 1.15;
 
 }  // namespace
 
@@ -29,20 +31,37 @@ CaseVerifier::CaseVerifier(const DraftTable& table, Remedies remedies, const Blo
   }
 }
 
-bool CaseVerifier::passes_screen(const Outage& real_outage, const ContingencySet& contingencies) {
-  const OutageModel& outages = table_.get_outages();
-  return screen_ && screen_->is_secure(real_outage, contingencies, entry_.shed.members) &&
-         (outages.has_unit_gains() ||
-          screen_->is_secure(Outage(outages, contingencies), contingencies, entry_.shed.members));
+void CaseVerifier::start_entry(const ContingencySet& contingencies) {
+  contingencies_ = contingencies;
+  table_.compute_members(contingencies, entry_);
+  has_effect_ = false;
+}
+
+const Shed& CaseVerifier::get_shed() {
+  if (!std::exchange(has_effect_, true)) {
+    table_.compute_effect(contingencies_, entry_);
+  }
+  return entry_.shed;
+}
+
+std::optional<Loading> CaseVerifier::find_overload(const Outage& outage) {
+  if (!has_effect_ && screen_ &&
+      screen_->screen_entry(outage, contingencies_, entry_.shed.members)) {
+    return screen_->get_overload();
+  }
+  return search_.find_overload(outage, get_shed());
+}
+
+bool CaseVerifier::is_unsecurable(const Outage& outage) const {
+  const UnitTrips* const trips = table_.get_outages().get_unit_trips();
+  return outage.splits_grid() || (trips != nullptr && trips->exceeds_cap(outage.get_units()));
 }
 
 bool CaseVerifier::verify_case(const ContingencySet& contingencies, double max_shed_mw,
                                VerificationResults& results) {
   max_shed_mw_ = max_shed_mw;
   const Outage outage(table_.get_outages(), contingencies, false);
-  const UnitTrips* const trips = table_.get_outages().get_unit_trips();
-  bool is_secure =
-      !outage.splits_grid() && (trips == nullptr || !trips->exceeds_cap(outage.get_units()));
+  bool is_secure = !is_unsecurable(outage);
   if (is_secure) {
     is_secure = secure_branches(outage, contingencies, results);
     if (contingencies.size() == ContingencySet::max_size && table_.can_have_terms(contingencies)) {
@@ -84,51 +103,58 @@ std::optional<Amendment> CaseVerifier::add_kept_members(const KeptAmendment& kep
 bool CaseVerifier::is_entry_secure(const ContingencySet& contingencies) {
   const OutageModel& outages = table_.get_outages();
   const Outage outage(outages, contingencies, false);
-  const UnitTrips* const trips = outages.get_unit_trips();
-  if (outage.splits_grid() || (trips != nullptr && trips->exceeds_cap(outage.get_units()))) {
-    return false;
-  }
-  if (passes_screen(outage, contingencies)) {
-    return true;
-  }
-  table_.compute_effect(contingencies, entry_);
-  return !search_.find_overload(outage, entry_.shed) &&
-         (outages.has_unit_gains() ||
-          !search_.find_overload(Outage(outages, contingencies), entry_.shed));
+  return !is_unsecurable(outage) && !find_overload(outage) &&
+         (outages.has_unit_gains() || !find_overload(Outage(outages, contingencies)));
 }
 
 bool CaseVerifier::has_secure_flows(const ContingencySet& contingencies) {
-  table_.compute_members(contingencies, entry_);
+  start_entry(contingencies);
   return is_entry_secure(contingencies);
 }
 
 bool CaseVerifier::try_kept_amendment(const KeptAmendment& kept, double max_shed_mw,
                                       VerificationResults& results) {
-  table_.compute_members(kept.contingencies, entry_);
+  const ContingencySet& pair = kept.contingencies;
+  max_shed_mw_ = max_shed_mw;
+  start_entry(pair);
   std::optional<Amendment> amendment = add_kept_members(kept, max_shed_mw);
-  if (!amendment || !is_entry_secure(kept.contingencies)) {
+  if (!amendment || !(is_entry_secure(pair) || extend_explicit_entry(*amendment))) {
     return false;
   }
   results.amendments.push_back(std::move(*amendment));
   return true;
 }
 
-bool CaseVerifier::try_relief_lists(const ContingencySet& pair, double max_shed_mw,
-                                    VerificationResults& results) {
-  VerificationResults attempt;
-  const bool can_optimize = std::exchange(remedies_.can_optimize, false);
-  const bool is_secure = verify_case(pair, max_shed_mw, attempt);
-  remedies_.can_optimize = can_optimize;
-  if (is_secure) {
-    append(results.amendments, attempt.amendments);
+bool CaseVerifier::extend_explicit_entry(Amendment& amendment) {
+  const OutageModel& outages = table_.get_outages();
+  if (amendment.plan.ranks.empty() || !outages.has_unit_gains()) {
+    return false;
   }
-  return is_secure;
+  const Outage outage(outages, contingencies_, false);
+  const std::optional<Loading> overload =
+      is_unsecurable(outage) ? std::nullopt : find_overload(outage);
+  const double max_shed_mw = std::min(max_shed_mw_, max_extension_ratio * amendment.load_mw);
+  return overload && deepen_relief_lists(outage, *overload, max_shed_mw, amendment);
+}
+
+bool CaseVerifier::verify_without_program(const ContingencySet& pair, double max_shed_mw,
+                                          VerificationResults& results) {
+  const std::size_t amendment_count = results.amendments.size();
+  const std::size_t insecure_count = results.insecure_cases.size();
+  defers_programs_ = true;
+  verify_case(pair, max_shed_mw, results);
+  defers_programs_ = false;
+  if (needs_program_) {
+    results.amendments.resize(amendment_count);
+    results.insecure_cases.resize(insecure_count);
+  }
+  return !std::exchange(needs_program_, false);
 }
 
 void CaseVerifier::keep_insecure_pair(const ContingencySet& pair, const KeptAmendment* kept,
                                       double max_shed_mw, VerificationResults& results) {
   results.insecure_cases.push_back(pair);
-  table_.compute_members(pair, entry_);
+  start_entry(pair);
   if (auto amendment = kept != nullptr ? add_kept_members(*kept, max_shed_mw) : std::nullopt) {
     results.amendments.push_back(std::move(*amendment));
   }
@@ -138,17 +164,16 @@ void CaseVerifier::restore_triple(const KeptAmendment& kept, double max_shed_mw,
                                   VerificationResults& results) {
   const ContingencySet& triple = kept.contingencies;
   max_shed_mw_ = max_shed_mw;
-  table_.compute_members(triple, entry_);
+  start_entry(triple);
   if (std::optional<Amendment> amendment = add_kept_members(kept, max_shed_mw)) {
     results.amendments.push_back(std::move(*amendment));
   } else {
-    table_.compute_members(triple, entry_);
+    start_entry(triple);
   }
   const double sufficient_mw = table_.compute_min_load_mw(triple) - remedies_.max_miscounted_mw;
   if (sufficient_mw > 0 &&
       table_.get_order().compute_load_mw(entry_.shed.members) < sufficient_mw) {
     const Outage outage(table_.get_outages(), triple, false);
-    table_.compute_effect(triple, entry_);
     if (outage.splits_grid() || !complete_balance(outage, triple, results)) {
       results.insecure_cases.push_back(triple);
     }
@@ -215,7 +240,7 @@ bool CaseVerifier::complete_balance(const Outage& outage, const ContingencySet& 
   };
   // The frequency comes before an overload, so these are shed unless harmless ones are found.
   Amendment amendment = select_feeders([](Rank) { return true; });
-  bool is_secure = !search_.find_overload(outage, entry_.shed);
+  bool is_secure = !search_.find_overload(outage, get_shed());
   if (is_secure && !try_add_feeders(amendment.plan.ranks)) {
     is_secure = false;
     if (remedies_.can_optimize && !remedies_.overdue_token.stop_requested()) {
@@ -237,35 +262,32 @@ bool CaseVerifier::complete_balance(const Outage& outage, const ContingencySet& 
 bool CaseVerifier::secure_branches(const Outage& real_outage, const ContingencySet& contingencies,
                                    VerificationResults& results) {
   const OutageModel& outages = table_.get_outages();
-  table_.compute_members(contingencies, entry_);
-  // A search has found most triples to fall short, and their balance needs the whole effect.
-  if (contingencies.size() == 2 && passes_screen(real_outage, contingencies)) {
-    return true;
-  }
-  table_.compute_effect(contingencies, entry_);
+  start_entry(contingencies);
   if (!table_.can_have_terms(contingencies) || remedies_.is_balance_only) {
-    return !search_.find_overload(real_outage, entry_.shed);
+    return !find_overload(real_outage);
   }
   // The gains size the shed where that is feasible, but the real flows decide whether it is secure.
   if (!outages.has_unit_gains() &&
       amend_entry(Outage(outages, contingencies), contingencies, false, results)) {
-    return !search_.find_overload(real_outage, entry_.shed);
+    return !find_overload(real_outage);
   }
   // A pair that cannot be secured still gets a shed that lessens its overload.
   return amend_entry(real_outage, contingencies, contingencies.size() == 2, results);
 }
 
-double CaseVerifier::compute_max_relieved_mw(const ContingencySet& contingencies,
-                                             double load_mw) const {
+double CaseVerifier::compute_max_relieved_mw(double load_mw) {
   const ReliefBound& bound = remedies_.relief_bound;
   if (max_shed_mw_ <= load_mw + bound.get_min_mw()) {
     return max_shed_mw_;
   }
-  const double overload_mw = Outage(table_.get_outages(), contingencies, false)
-                                 .compute_max_overload_mw(entry_.shed.effect);
+  const OutageModel& outages = table_.get_outages();
+  const double overload_mw =
+      !has_effect_ && screen_ && outages.has_unit_gains()
+          ? screen_->compute_max_overload_mw()
+          : Outage(outages, contingencies_, false).compute_max_overload_mw(get_shed().effect);
   return std::min(
       max_shed_mw_,
-      load_mw + bound.compute_max_mw({contingencies.begin(), contingencies.end()}, overload_mw));
+      load_mw + bound.compute_max_mw({contingencies_.begin(), contingencies_.end()}, overload_mw));
 }
 
 bool CaseVerifier::deepen_relief_lists(const Outage& outage, Loading overload, double max_shed_mw,
@@ -275,7 +297,8 @@ bool CaseVerifier::deepen_relief_lists(const Outage& outage, Loading overload, d
     const DraftConstraint& list =
         table_.get_relief_lists().find_list(amendment.contingencies, overload);
     const Outage::Sensitivity sensitivity = outage.make_sensitivity(overload);
-    double excess_mw = sensitivity.get_excess_mw(entry_.shed.effect);
+    const MonitoredBranch& monitored = table_.get_outages().get_monitored(overload);
+    double excess_mw = (overload.fraction - monitored.target) * monitored.limit_mw;
     std::size_t depth = 0;
     for (; depth < list.ranks.size() && excess_mw > 0; ++depth) {
       if (!entry_.shed.members.contains(list.ranks[depth])) {
@@ -304,9 +327,11 @@ bool CaseVerifier::deepen_relief_lists(const Outage& outage, Loading overload, d
         })) {
       return false;
     }
-    table_.get_outages().get_sensitivities().add_recurring_effect(added, entry_.shed.effect);
+    if (has_effect_) {
+      table_.get_outages().get_sensitivities().add_recurring_effect(added, entry_.shed.effect);
+    }
 
-    const auto next = search_.find_overload(outage, entry_.shed);
+    const auto next = find_overload(outage);
     if (!next) {
       return true;
     }
@@ -317,19 +342,20 @@ bool CaseVerifier::deepen_relief_lists(const Outage& outage, Loading overload, d
 
 bool CaseVerifier::amend_entry(const Outage& outage, const ContingencySet& contingencies,
                                bool keeps_partial_relief, VerificationResults& results) {
-  const auto overload = search_.find_overload(outage, entry_.shed);
+  const auto overload = find_overload(outage);
   if (!overload || !remedies_.can_amend) {
     return !overload;
   }
   const double load_mw = table_.get_order().compute_load_mw(entry_.shed.members);
-  const double max_shed_mw = compute_max_relieved_mw(contingencies, load_mw);
+  const double max_shed_mw = compute_max_relieved_mw(load_mw);
   Amendment amendment{contingencies};
   if (deepen_relief_lists(outage, *overload, max_shed_mw, amendment)) {
     results.amendments.push_back(std::move(amendment));
     return true;
   }
-  table_.compute_entry(contingencies, entry_);
-  if (!remedies_.can_optimize) {
+  start_entry(contingencies);
+  needs_program_ |= defers_programs_ && remedies_.can_optimize;
+  if (!remedies_.can_optimize || needs_program_) {
     return false;
   }
   if (remedies_.overdue_token.stop_requested()) {
@@ -341,7 +367,7 @@ bool CaseVerifier::amend_entry(const Outage& outage, const ContingencySet& conti
   const auto optimize_entry = [&](ShedGoal goal, float max_fraction) {
     goal.nesting_weight = nesting_weight;
     goal.max_added_mw = (goal.accepts_shortfall ? best_effort_share : 1) * (max_shed_mw - load_mw);
-    Shed shed = entry_.shed;
+    Shed shed = get_shed();
     ShedPlan plan = optimize_shed(table_.get_outages(), table_.get_order(), outage, goal, shed);
     const auto remaining = search_.find_overload(outage, shed);
     if (remaining && remaining->fraction >= max_fraction) {

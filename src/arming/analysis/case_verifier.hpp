@@ -3,8 +3,8 @@
 #include <stop_token>
 
 #include "arming/analysis/block_screen.hpp"
-#include "arming/analysis/overload_search.hpp"
 #include "arming/optimization/draft_table.hpp"
+#include "arming/optimization/overload_search.hpp"
 #include "arming/optimization/relief_bound.hpp"
 
 namespace ras {
@@ -15,6 +15,10 @@ struct VerificationResults {
   std::vector<ContingencySet> insecure_cases;
   /// Those of insecure_cases that got no linear program, because the calculation was overdue.
   std::vector<ContingencySet> postponed_cases;
+  /// Pairs with no verdict yet, which are insecure without a linear program.
+  std::vector<ContingencySet> failed_pairs;
+  /// The same for pairs that can also stay as they were in the previous table.
+  std::vector<ContingencySet> reviewed_pairs;
   std::size_t optimization_count = 0;
 };
 
@@ -36,18 +40,19 @@ struct Remedies {
 /// space, so each thread needs its own.
 class CaseVerifier {
  public:
-  /// norms may be null. They make the check of a secure set faster.
+  /// norms may be null. They make the check of a set faster.
   CaseVerifier(const DraftTable& table, Remedies remedies, const BlockNorms* norms = nullptr);
 
   /// Returns whether the set is secure. No amendment takes the entry above max_shed_mw.
   bool verify_case(const ContingencySet& contingencies, double max_shed_mw,
                    VerificationResults& results);
-  /// Gives a pair its kept amendment and returns true, if that secures it within max_shed_mw.
+  /// verify_case, unless that takes a linear program. It then returns false, and changes nothing.
+  bool verify_without_program(const ContingencySet& pair, double max_shed_mw,
+                              VerificationResults& results);
+  /// Gives a pair its kept amendment and returns true, if that secures it within max_shed_mw. The
+  /// relief lists may extend an explicit entry.
   bool try_kept_amendment(const KeptAmendment& kept, double max_shed_mw,
                           VerificationResults& results);
-  /// verify_case with no linear program. It changes nothing unless the pair is then secure.
-  bool try_relief_lists(const ContingencySet& pair, double max_shed_mw,
-                        VerificationResults& results);
   /// Leaves a pair insecure, with the partial relief of kept, which may be null.
   void keep_insecure_pair(const ContingencySet& pair, const KeptAmendment* kept, double max_shed_mw,
                           VerificationResults& results);
@@ -59,13 +64,19 @@ class CaseVerifier {
   bool has_secure_flows(const ContingencySet& contingencies);
 
  private:
-  /// Adds the feeders of kept to the members of entry_, but not to its effect. Returns nullopt,
-  /// with some of them added, if that adds none or exceeds max_shed_mw.
+  /// Gives entry_ the members of the set's entry in the table.
+  void start_entry(const ContingencySet& contingencies);
+  /// Computes the effect of entry_ unless it has one.
+  const Shed& get_shed();
+  std::optional<Loading> find_overload(const Outage& outage);
+  /// Adds the feeders of kept to the members of entry_. Returns nullopt, with some of them added,
+  /// if that adds none or exceeds max_shed_mw.
   std::optional<Amendment> add_kept_members(const KeptAmendment& kept, double max_shed_mw);
+  bool is_unsecurable(const Outage& outage) const;
   /// With the members of entry_, with and without gains.
   bool is_entry_secure(const ContingencySet& contingencies);
-  /// The same by the screen alone, which can miss a secure entry.
-  bool passes_screen(const Outage& real_outage, const ContingencySet& contingencies);
+  /// entry_ has the members of amendment, and is insecure. Returns whether it is then secure.
+  bool extend_explicit_entry(Amendment& amendment);
   bool secure_branches(const Outage& real_outage, const ContingencySet& contingencies,
                        VerificationResults& results);
   /// Adds the next feeders of the balance list until entry_ has DraftTable::compute_min_load_mw.
@@ -78,14 +89,20 @@ class CaseVerifier {
   /// Returns whether the lists secure the case.
   bool deepen_relief_lists(const Outage& outage, Loading overload, double max_shed_mw,
                            Amendment& amendment);
-  /// The load up to which relief may take entry_, which has load_mw.
-  double compute_max_relieved_mw(const ContingencySet& contingencies, double load_mw) const;
+  /// The load up to which relief may take entry_, which has load_mw. It must follow find_overload.
+  double compute_max_relieved_mw(double load_mw);
 
   const DraftTable& table_;
   Remedies remedies_;
   /// Of the present case.
   double max_shed_mw_ = 0;
+  ContingencySet contingencies_;
   CaseEntry entry_;
+  /// Whether the effect of entry_ is that of its members. Most cases need only the screen.
+  bool has_effect_ = false;
+  /// Set within verify_without_program.
+  bool defers_programs_ = false;
+  bool needs_program_ = false;
   OverloadSearch search_;
   std::optional<BlockScreen> screen_;
 };

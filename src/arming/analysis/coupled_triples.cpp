@@ -2,8 +2,8 @@
 
 #include <Eigen/SparseCore>
 
-#include "arming/parallel_for.hpp"
-#include "arming/sort_unique.hpp"
+#include "base/parallel_for.hpp"
+#include "base/sort_unique.hpp"
 
 namespace ras {
 namespace {

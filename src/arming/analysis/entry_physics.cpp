@@ -9,13 +9,18 @@ namespace ras {
 
 EntryPhysics::EntryPhysics(const GridModel& model, const TableDetails& details,
                            std::span<const ContingencyId> contingencies, const UnitSet& units)
+    : EntryPhysics(model, details, PowerFlow(model, make_operating_point(model, details).topology),
+                   contingencies, units) {}
+
+EntryPhysics::EntryPhysics(const GridModel& model, const TableDetails& details,
+                           const PowerFlow& intact, std::span<const ContingencyId> contingencies,
+                           const UnitSet& units)
     : model_(model),
       point_(make_operating_point(model, details)),
-      power_flow_(model, point_.topology),
+      power_flow_(intact),
       headroom_mw_(details.balance_headroom_mw) {
   point_.generator_mw =
       power_flow_.solve(point_.feeder_mw, point_.generator_mw).generator_output_mw;
-  const PowerFlow intact = power_flow_;
   Topology topology = point_.topology;
   for (const ContingencyId id : contingencies) {
     topology.set_in_service(model.contingencies.at(id), false);

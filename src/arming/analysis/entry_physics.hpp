@@ -11,6 +11,9 @@ class EntryPhysics {
   /// units are those that the entry trips. The model must outlive this.
   EntryPhysics(const GridModel& model, const TableDetails& details,
                std::span<const ContingencyId> contingencies, const UnitSet& units = {});
+  /// Faster for many sets: intact is the power flow of the table's own topology.
+  EntryPhysics(const GridModel& model, const TableDetails& details, const PowerFlow& intact,
+               std::span<const ContingencyId> contingencies, const UnitSet& units);
 
   const PowerFlow& get_power_flow() const { return power_flow_; }
   /// Whether load leaves the main island, or another island loses a supply. Nothing balances those.

@@ -7,8 +7,8 @@
 #include <ranges>
 
 #include "arming/analysis/shed_bounds.hpp"
-#include "arming/parallel_for.hpp"
-#include "arming/sort_unique.hpp"
+#include "base/parallel_for.hpp"
+#include "base/sort_unique.hpp"
 #include "scheme/table/unit_rule.hpp"
 
 namespace ras {
@@ -76,7 +76,9 @@ class ExcessSearch {
   }
 
   void compute_pair_charges() {
-    const auto count = table_.get_constraints().empty() ? 0 : std::ssize(members_);
+    const auto count = table_.get_constraints().empty() && limits_.unit_trips == nullptr
+                           ? 0
+                           : std::ssize(members_);
     pair_charges_mw_.setZero(count, count);
     const auto all_charges_mw = compute_term_charges_mw(table_, thread_count_);
     for (std::size_t id = 0; id < all_charges_mw.size(); ++id) {
@@ -91,7 +93,20 @@ class ExcessSearch {
         }
       }
     }
+    std::ranges::for_each(armed_, [&](ContingencyId id) { charge_pair_units(id); });
     sort_unique(amended_pairs_);
+  }
+
+  /// The balance sheds at most their loss. They raise the limit of the surplus, but no cap.
+  void charge_pair_units(ContingencyId first) {
+    for (const auto& [second, units] : table_.get_common().contingencies[first].pair_units) {
+      const bool is_capped = std::isfinite(limits_.caps_mw[first] + limits_.caps_mw[second]);
+      pair_charges_mw_(second, first) +=
+          float(table_.get_order().unit_mw * double(sum_unit_losses(table_.get_common(), units)) -
+                (is_capped ? 0 : limits_.compute_allowance_mw(units)));
+      pair_charges_mw_(first, second) = pair_charges_mw_(second, first);
+      amended_pairs_.push_back({first, second});
+    }
   }
 
   /// The limit of a set is base_mw plus its members' allowances.
@@ -108,9 +123,10 @@ class ExcessSearch {
     }
     std::ranges::sort(shares_, std::greater{});
     const double slack_mw = base_mw - table_.get_order().max_overshoot_mw;
-    for (std::size_t size = 1; size <= ContingencySet::max_size; ++size) {
-      extend_set({}, size, 0, slack_mw);
+    for (std::size_t size = 1; size < ContingencySet::max_size; ++size) {
+      extend_set({}, size, 0, shares_.size(), slack_mw);
     }
+    search_triples(slack_mw);
     std::vector<std::vector<ContingencySet>> excessive(
         amended_pairs_.size() / excess_pairs_per_task + 1);
     run_parallel_chunks(
@@ -173,19 +189,18 @@ class ExcessSearch {
       for (const LoadCut& cut : cuts) {
         check_set(cut.lines);
         if (cut.lines.size() < ContingencySet::max_size) {
-          extend_set(cut.lines, 1, 0, slack_mw - shares_mw[cut.lines[0]] - shares_mw[cut.lines[1]]);
+          extend_set(cut.lines, 1, 0, shares_.size(),
+                     slack_mw - shares_mw[cut.lines[0]] - shares_mw[cut.lines[1]]);
         }
       }
     }
   }
 
-  /// Checks the sets with count more members, from shares_[begin] on, that can exceed slack_mw.
-  void extend_set(const ContingencySet& prefix, std::size_t count, std::size_t begin,
-                  double slack_mw) {
-    const std::vector<ContingencySet>& remaining = remaining_[prefix.size() + count];
-    for (std::size_t index = begin;
-         index < shares_.size() && double(count) * shares_[index].first > slack_mw &&
-         remaining.size() < max_remaining_count;
+  /// Visits the sets with count more members that can exceed slack_mw, until visit returns false.
+  /// The first of them is one of shares_[begin] to shares_[end - 1], and the others come after it.
+  bool visit_sets(const ContingencySet& prefix, std::size_t count, std::size_t begin,
+                  std::size_t end, double slack_mw, const auto& visit) const {
+    for (std::size_t index = begin; index<end&& double(count) * shares_[index].first> slack_mw;
          ++index) {
       const auto [share_mw, id] = shares_[index];
       if (!members_[id].can_repeat && std::ranges::find(prefix, id) != prefix.end()) {
@@ -193,12 +208,53 @@ class ExcessSearch {
       }
       ContingencySet extended = prefix;
       extended.insert(id);
-      if (count == 1) {
-        check_set(extended);
-      } else {
-        extend_set(extended, count - 1, index, slack_mw - share_mw);
+      if (count == 1 ? !visit(extended)
+                     : !visit_sets(extended, count - 1, index, shares_.size(), slack_mw - share_mw,
+                                   visit)) {
+        return false;
       }
     }
+    return true;
+  }
+
+  /// Checks the sets of visit_sets.
+  void extend_set(const ContingencySet& prefix, std::size_t count, std::size_t begin,
+                  std::size_t end, double slack_mw) {
+    visit_sets(prefix, count, begin, end, slack_mw, [&](const ContingencySet& set) {
+      const bool has_room = remaining_[set.size()].size() < max_remaining_count;
+      if (has_room) {
+        check_set(set);
+      }
+      return has_room;
+    });
+  }
+
+  /// Nearly all are within their limit, which threads can find out while the table is unchanged.
+  void search_triples(double slack_mw) {
+    std::vector<std::uint8_t> is_cleared(shares_.size());
+    if (thread_count_ > 1 && !can_have_new_excess()) {
+      run_parallel_for(shares_.size(), thread_count_,
+                       [&, entry = entry_](std::size_t index) mutable {
+                         const auto is_within_limit = [&](const ContingencySet& set) {
+                           return compute_excess_mw(set, entry) <= 0;
+                         };
+                         is_cleared[index] = visit_sets({}, ContingencySet::max_size, index,
+                                                        index + 1, slack_mw, is_within_limit)
+                                                 ? 1
+                                                 : 0;
+                       });
+    }
+    for (std::size_t index = 0; index < shares_.size(); ++index) {
+      if (is_cleared[index] == 0 || can_have_new_excess()) {
+        extend_set({}, ContingencySet::max_size, index, index + 1, slack_mw);
+      }
+    }
+  }
+
+  /// The removal of a term makes no entry larger. But a reduced single can have other feeders, and
+  /// the removal of a pair's units lowers the limits of its triples.
+  bool can_have_new_excess() const {
+    return has_changed_ && (amended_pairs_.empty() || !table_.get_common().units.empty());
   }
 
   double bound_load_mw(const ContingencySet& set) const {
@@ -206,7 +262,7 @@ class ExcessSearch {
     Member total{.loss_mw = -order.unit_mw * table_.get_common().balance_headroom};
     for (const ContingencyId* id = set.begin(); id != set.end(); ++id) {
       const Member& member = members_[*id];
-      total.loss_mw += member.loss_mw;
+      total.loss_mw += member.loss_mw + order.unit_mw * double(table_.get_max_pair_loss(*id));
       total.reserve_mw += member.reserve_mw;
       total.depth_mw = std::max(total.depth_mw, member.depth_mw);
       total.relief_mw += member.relief_mw;
@@ -288,10 +344,11 @@ class ExcessSearch {
 
 std::vector<ContingencySet> reduce_excessive_entries(const DraftTable& table,
                                                      const ShedLimits& limits,
+                                                     std::size_t thread_count,
                                                      const ReduceEntry& reduce_entry) {
   // A reduced single can have other feeders, so only a pass with no change is a proof.
   while (true) {
-    if (ExcessSearch search(table, limits, 1, reduce_entry); !search.run()) {
+    if (ExcessSearch search(table, limits, thread_count, reduce_entry); !search.run()) {
       return search.list_remaining_sets();
     }
   }

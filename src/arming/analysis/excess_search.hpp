@@ -16,6 +16,7 @@ using ReduceEntry = std::function<bool(const ContingencySet& contingencies, doub
 /// repeatedly in a set, unless it has a gain above 1. The terms of triples are left out.
 std::vector<ContingencySet> reduce_excessive_entries(const DraftTable& table,
                                                      const ShedLimits& limits,
+                                                     std::size_t thread_count,
                                                      const ReduceEntry& reduce_entry);
 
 /// The same if reduce_entry only removes terms of pairs, which raises no other entry.

@@ -1,6 +1,6 @@
 #include "arming/analysis/export_losses.hpp"
 
-#include "arming/analysis/surplus_limit.hpp"
+#include "arming/network/surplus_limit.hpp"
 #include "arming/optimization/shed_limits.hpp"
 #include "scheme/table/entry.hpp"
 

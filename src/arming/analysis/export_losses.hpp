@@ -2,7 +2,7 @@
 
 // The loss of an export raises the frequency, and no shed can prevent that.
 
-#include "arming/reporting/table_details.hpp"
+#include "arming/types/table_details.hpp"
 #include "grid/grid_model.hpp"
 
 namespace ras {

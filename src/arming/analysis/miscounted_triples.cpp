@@ -4,8 +4,8 @@
 
 #include "arming/analysis/miscounted_triples.hpp"
 
-#include "arming/parallel_for.hpp"
-#include "arming/sort_unique.hpp"
+#include "base/parallel_for.hpp"
+#include "base/sort_unique.hpp"
 
 namespace ras {
 namespace {
@@ -17,9 +17,12 @@ class MiscountSearch {
  public:
   MiscountSearch(const DraftTable& table, std::span<const ContingencyId> participants,
                  double max_miscounted_mw)
-      : table_(table), max_miscounted_mw_(max_miscounted_mw), entry_(table.make_case_entry()) {
+      : table_(table),
+        max_miscounted_mw_(max_miscounted_mw),
+        entry_(table.make_case_entry()),
+        triple_entry_(entry_) {
     for (ContingencyId id = 0; id < table.get_singles().size(); ++id) {
-      losses_.push_back(table.get_max_loss(id));
+      losses_.push_back(table.get_max_loss(id) + table.get_max_pair_loss(id));
       reserves_.push_back(sum_reserves(table.get_common().contingencies[id]));
     }
     std::ranges::copy_if(participants, std::back_inserter(thirds_),
@@ -46,9 +49,9 @@ class MiscountSearch {
     for (const Rank rank : added_ranks) {
       sums_mw.push_back(sums_mw.back() + order.feeders[rank].load_mw);
     }
+    const double unamended_mw = table_.compute_unamended_load_mw(pair);
     if (sums_mw.back() <= max_miscounted_mw_ ||
-        table_.get_amended_load_mw(pair) - max_miscounted_mw_ <=
-            table_.compute_unamended_load_mw(pair)) {
+        table_.get_amended_load_mw(pair) - max_miscounted_mw_ <= unamended_mw) {
       return;
     }
     // The prefix that the pair sheds by itself is in no term's load.
@@ -65,26 +68,41 @@ class MiscountSearch {
       const double max_overlap_mw =
           sum_below(std::max(own_depth, order.get_depth(max_level))) - sum_below(own_depth) +
           order.compute_shared_load_mw(added, table_.get_singles()[id].shed.members);
-      if (id != pair[0] && id != pair[1] && max_overlap_mw > max_miscounted_mw_) {
-        check_triple({pair[0], pair[1], id}, triples);
+      if (id != pair[0] && id != pair[1] && max_overlap_mw > max_miscounted_mw_ &&
+          is_miscounted(pair, unamended_mw, {pair[0], pair[1], id})) {
+        triples.push_back({pair[0], pair[1], id});
       }
     }
   }
 
  private:
-  void check_triple(const ContingencySet& triple, std::vector<ContingencySet>& triples) {
-    if (const double sufficient_mw = table_.compute_min_load_mw(triple) - max_miscounted_mw_;
-        sufficient_mw > 0) {
-      table_.compute_members(triple, entry_);
-      if (table_.get_order().compute_load_mw(entry_.shed.members) < sufficient_mw) {
-        triples.push_back(triple);
-      }
+  /// By the part of DraftTable::compute_min_load_mw that is for this pair, whose entry is entry_.
+  bool is_miscounted(const ContingencySet& pair, double unamended_mw,
+                     const ContingencySet& triple) {
+    const ShedOrder& order = table_.get_order();
+    const double deficit_mw = table_.compute_deficit_mw(triple) - table_.compute_deficit_mw(pair);
+    if (deficit_mw <= 0) {
+      return false;
     }
+    RankSet& members = triple_entry_.shed.members;
+    members.clear();
+    table_.insert_unamended_members(triple, members);
+    const double sufficient_mw =
+        table_.get_amended_load_mw(pair) - max_miscounted_mw_ +
+        std::min(deficit_mw, order.compute_load_mw(members) - unamended_mw);
+    // The entry of a triple contains those of its pairs.
+    members.insert_all(entry_.shed.members);
+    if (order.compute_load_mw(members) >= sufficient_mw) {
+      return false;
+    }
+    table_.compute_members(triple, triple_entry_);
+    return order.compute_load_mw(members) < sufficient_mw;
   }
 
   const DraftTable& table_;
   double max_miscounted_mw_;
   CaseEntry entry_;
+  CaseEntry triple_entry_;
   /// By contingency, in balance units.
   std::vector<std::uint64_t> losses_;
   std::vector<std::uint64_t> reserves_;

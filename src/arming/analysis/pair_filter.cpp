@@ -1,6 +1,6 @@
 #include "arming/analysis/pair_filter.hpp"
 
-#include "arming/parallel_for.hpp"
+#include "base/parallel_for.hpp"
 
 namespace ras {
 namespace {

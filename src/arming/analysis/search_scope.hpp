@@ -1,7 +1,7 @@
 #pragma once
 
-#include "arming/analysis/pair_set.hpp"
 #include "arming/analysis/shed_envelope.hpp"
+#include "arming/network/pair_set.hpp"
 #include "arming/optimization/prefix_sums.hpp"
 
 namespace ras {

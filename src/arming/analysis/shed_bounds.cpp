@@ -1,6 +1,8 @@
 #include "arming/analysis/shed_bounds.hpp"
 
-#include "arming/parallel_for.hpp"
+#include <map>
+
+#include "base/parallel_for.hpp"
 
 namespace ras {
 
@@ -31,23 +33,49 @@ namespace {
 // leaves out the single entries of its members, which are shed whenever the term is active.
 std::vector<double> compute_constraint_charges_mw(const DraftTable& table,
                                                   const DraftConstraint& constraint) {
-  const std::size_t max_depth = constraint.compute_max_depth();
+  const ShedOrder& order = table.get_order();
+  const std::span ranks = std::span(constraint.ranks).first(constraint.compute_max_depth());
+  std::vector<double> loads_mw(ranks.size());
+  std::vector<double> scales(ranks.size());
+  for (std::size_t index = 0; index < ranks.size(); ++index) {
+    loads_mw[index] = order.feeders[ranks[index]].load_mw;
+    scales[index] = 1 / (constraint.thresholds[index] + 1.0);
+  }
+  // Many terms have the same level, and members whose entries have no feeder of the list.
+  RankSet listed(order.feeders.size());
+  std::ranges::for_each(ranks, [&](Rank rank) { listed.insert(rank); });
+  std::map<std::uint64_t, double> disjoint_ratios;
+  std::vector<const RankSet*> overlapping;
+  const auto compute_max_ratio = [&](std::uint64_t level) {
+    const double max_scale = 1 / double(level);
+    double load_mw = 0;
+    double max_ratio = 0;
+    for (std::size_t index = 0; index < ranks.size(); ++index) {
+      bool is_shed = false;
+      for (const RankSet* const members : overlapping) {
+        is_shed |= members->contains(ranks[index]);
+      }
+      load_mw += is_shed ? 0 : loads_mw[index];
+      max_ratio = std::max(max_ratio, load_mw * std::min(max_scale, scales[index]));
+    }
+    return max_ratio;
+  };
   std::vector<double> charges_mw;
   charges_mw.reserve(constraint.terms.size());
   for (const DraftTerm& draft : constraint.terms) {
-    double load_mw = 0;
-    double max_ratio = 0;
-    for (std::size_t index = 0; index < max_depth; ++index) {
-      const Rank rank = constraint.ranks[index];
-      if (std::ranges::none_of(draft.term.contingencies, [&](ContingencyId id) {
-            return table.get_singles()[id].shed.members.contains(rank);
-          })) {
-        load_mw += table.get_order().feeders[rank].load_mw;
-        max_ratio = std::max(
-            max_ratio, load_mw / std::max(double(draft.level), constraint.thresholds[index] + 1.0));
+    overlapping.clear();
+    for (const ContingencyId id : draft.term.contingencies) {
+      if (const RankSet& members = table.get_singles()[id].shed.members;
+          listed.intersects(members)) {
+        overlapping.push_back(&members);
       }
     }
-    charges_mw.push_back(draft.term.weight * max_ratio);
+    if (overlapping.empty() && !disjoint_ratios.contains(draft.level)) {
+      disjoint_ratios[draft.level] = compute_max_ratio(draft.level);
+    }
+    charges_mw.push_back(draft.term.weight * (overlapping.empty()
+                                                  ? disjoint_ratios[draft.level]
+                                                  : compute_max_ratio(draft.level)));
   }
   return charges_mw;
 }

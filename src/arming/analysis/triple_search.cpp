@@ -3,9 +3,9 @@
 #include <utility>
 
 #include "arming/analysis/branch_screen.hpp"
-#include "arming/analysis/visit_above.hpp"
-#include "arming/parallel_for.hpp"
-#include "arming/sort_unique.hpp"
+#include "arming/network/visit_above.hpp"
+#include "base/parallel_for.hpp"
+#include "base/sort_unique.hpp"
 #include "base/vectorized.hpp"
 
 namespace ras {

@@ -10,7 +10,7 @@
 
 #include <stop_token>
 
-#include "arming/analysis/pair_set.hpp"
+#include "arming/network/pair_set.hpp"
 #include "arming/optimization/draft_table.hpp"
 
 namespace ras {

@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "arming/reporting/alarm_text.hpp"
+#include "arming/types/alarm_text.hpp"
 #include "grid/element_names.hpp"
 
 namespace ras {
@@ -240,13 +240,15 @@ std::vector<SupplyEvidence> list_supply_evidence(const GridModel& model,
     const PointRecord& meter = *store.find_point({PointKind::generator, index});
     SupplyEvidence& item = evidence[index];
     // A flat schedule is no fault, which relays show that read the same, however steadily.
-    item.is_meter_constant = now - meter.changed_at > get_frozen_time() &&
-                             !is_confirmed_by_relays(relays[index], meter.value, now);
+    const bool is_constant = now - meter.changed_at > get_frozen_time();
+    item.is_meter_constant =
+        is_constant && !is_confirmed_by_relays(relays[index], meter.value, now);
     // Switching moves a governed unit, and its meter and its relays show that at different times.
     const TimePoint since = item.is_meter_constant   ? meter.changed_at + get_max_report_gap()
                             : unit.participation > 0 ? settled_at
                                                      : TimePoint{};
-    if (has_carried_power_since(relays[index], since, now)) {
+    if (has_carried_power_since(relays[index], since, now) ||
+        (is_constant && !item.is_meter_constant && meter.is_closed)) {
       item.relay_mw = relays[index]->value;
     }
     if (now > settled_at && std::isfinite(unexplained_mw[unit.bus])) {

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <span>
 
+#include "arming/estimation/screening_parameters.hpp"
 #include "base/quantile.hpp"
 #include "base/time_units.hpp"
 #include "scheme/protocol/timing.hpp"
@@ -11,13 +12,6 @@
 namespace ras {
 namespace {
 
-constexpr Duration history_length = 60s;
-/// A feeder's load has returned by this time after its reclose.
-constexpr Duration max_pickup_time = 30s;
-/// After a longer gap, or a step of the clock, the history starts again.
-constexpr Duration max_interval = 2s;
-/// A feeder whose value has not changed for this long is frozen, late or missing.
-constexpr Duration max_unchanged_time = 2s;
 /// A change above min_step plus this multiple of the median of the step_window_size nearest is a
 /// load step. A step says nothing about the next seconds, and would raise the margins for a minute.
 constexpr float step_median_multiple = 4;
@@ -72,7 +66,8 @@ void DriftMeter::adopt_model(const GridModel& successor) {
 }
 
 void DriftMeter::sample_telemetry(const TelemetryStore& telemetry, TimePoint now) {
-  if (std::chrono::abs(now - sampled_at_) < timing::scale_to_telemetry(sample_period)) {
+  if (std::chrono::abs(now - sampled_at_) <
+      timing::scale_to_telemetry(ScreeningParameters::drift_sample_period)) {
     return;
   }
   std::vector<float> feeder_mw(model_->feeders.size());
@@ -80,9 +75,10 @@ void DriftMeter::sample_telemetry(const TelemetryStore& telemetry, TimePoint now
   for (FeederId feeder = 0; feeder < feeder_mw.size(); ++feeder) {
     const PointRecord& record = *telemetry.find_point({PointKind::feeder, feeder});
     if (record.is_closed && !record.fault &&
-        now - record.changed_at <= timing::scale_to_telemetry(max_unchanged_time)) {
+        now - record.changed_at <=
+            timing::scale_to_telemetry(ScreeningParameters::max_unchanged_time)) {
       feeder_mw[feeder] = record.value;
-      is_picking_up[feeder] = now - record.reclosed_at < max_pickup_time;
+      is_picking_up[feeder] = now - record.reclosed_at < ScreeningParameters::max_pickup_time;
     }
   }
   add_sample(std::move(feeder_mw), now, is_picking_up);
@@ -91,7 +87,7 @@ void DriftMeter::sample_telemetry(const TelemetryStore& telemetry, TimePoint now
 void DriftMeter::add_sample(std::vector<float> feeder_mw, TimePoint time,
                             const std::vector<bool>& is_picking_up) {
   if (feeder_mw_.empty() || time <= sampled_at_ ||
-      time - sampled_at_ > timing::scale_to_telemetry(max_interval)) {
+      time - sampled_at_ > timing::scale_to_telemetry(ScreeningParameters::max_drift_sample_gap)) {
     intervals_.clear();
   } else {
     std::vector<float> changes(model_->zones.size());
@@ -112,7 +108,7 @@ void DriftMeter::add_sample(std::vector<float> feeder_mw, TimePoint time,
           magnitudes_mw[zone] > 0 ? pickup_changes[zone] / magnitudes_mw[zone] : 0;
     }
     intervals_.push_back({sampled_at_, std::move(changes), std::move(pickup_changes)});
-    while (time - intervals_.front().start > history_length) {
+    while (time - intervals_.front().start > ScreeningParameters::drift_history_length) {
       intervals_.pop_front();
     }
   }

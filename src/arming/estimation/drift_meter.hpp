@@ -16,9 +16,6 @@ inline constexpr float max_change_norm = 2.5F;
 
 class DriftMeter {
  public:
-  /// Drift faster than about 1 Hz is not resolved.
-  static constexpr Duration sample_period = 350ms;
-
   /// The model must outlive the meter.
   explicit DriftMeter(const GridModel& model) : model_(&model) {}
   void adopt_model(const GridModel& successor);

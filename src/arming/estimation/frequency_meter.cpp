@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "arming/estimation/screening_parameters.hpp"
 #include "base/time_units.hpp"
 
 namespace ras {
@@ -11,7 +12,6 @@ namespace {
 
 /// The rate is the median of this many slopes, so that one jump of the measurements is no trend.
 constexpr std::size_t slope_count = 5;
-constexpr Duration max_extrapolation = 1s;
 
 template <typename Value, std::size_t Size>
 Value find_median(std::array<Value, Size> values, std::size_t count) {
@@ -22,7 +22,8 @@ Value find_median(std::array<Value, Size> values, std::size_t count) {
 }  // namespace
 
 void FrequencyMeter::add_sample(float frequency_hz, TimePoint measured_at) {
-  const std::int64_t index = std::max<std::int64_t>(0, measured_at.time_since_epoch() / bin_width);
+  const std::int64_t index = std::max<std::int64_t>(
+      0, measured_at.time_since_epoch() / ScreeningParameters::frequency_bin_width);
   Bin& bin = bins_[index % bin_count];
   if (bin.index != index) {
     bin.index = index;
@@ -40,7 +41,7 @@ std::optional<FrequencyTrend> FrequencyMeter::compute_trend(const FrequencyModel
   std::array<double, slope_count> slopes{};
   std::array<TimePoint, slope_count> slope_starts{};
   std::size_t step_count = 0;
-  const std::int64_t last_index = now.time_since_epoch() / bin_width;
+  const std::int64_t last_index = now.time_since_epoch() / ScreeningParameters::frequency_bin_width;
   for (auto index = std::max<std::int64_t>(0, last_index - bin_count + 1); index <= last_index;
        ++index) {
     const Bin& bin = bins_[index % bin_count];
@@ -51,7 +52,7 @@ std::optional<FrequencyTrend> FrequencyMeter::compute_trend(const FrequencyModel
     const double drop_hz = model.nominal_hz - frequency_hz;
     if (!previous_time) {
       trend.lagged_drop_hz = drop_hz;
-    } else if (time - *previous_time < bin_width / 2) {
+    } else if (time - *previous_time < ScreeningParameters::frequency_bin_width / 2) {
       continue;
     } else {
       // A steady value gives no samples. The slopes before such a gap are no longer the trend.
@@ -111,15 +112,33 @@ std::optional<FrequencyFit> FrequencyMeter::fit_trend(const FrequencyModel& mode
   return fit;
 }
 
+std::vector<std::pair<float, TimePoint>> FrequencyMeter::list_medians(TimePoint since,
+                                                                      TimePoint until) const {
+  std::vector<std::pair<float, TimePoint>> medians;
+  const std::int64_t last_index =
+      until.time_since_epoch() / ScreeningParameters::frequency_bin_width;
+  for (auto index = std::max<std::int64_t>(
+           {0, last_index - bin_count + 1,
+            since.time_since_epoch() / ScreeningParameters::frequency_bin_width});
+       index <= last_index; ++index) {
+    if (const Bin& bin = bins_[index % bin_count]; bin.index == index) {
+      medians.push_back(find_median(bin.samples, bin.sample_count));
+    }
+  }
+  return medians;
+}
+
 std::optional<TimePoint> FrequencyMeter::find_time_below(const FrequencyModel& model,
                                                          double threshold_hz, TimePoint since,
                                                          TimePoint until) const {
-  const std::int64_t last_index = until.time_since_epoch() / bin_width;
+  const std::int64_t last_index =
+      until.time_since_epoch() / ScreeningParameters::frequency_bin_width;
   TimePoint measured_at = until;
   std::optional<TimePoint> began_at;
   bool is_below = false;
   for (auto index = std::max<std::int64_t>(
-           {0, last_index - bin_count + 1, since.time_since_epoch() / bin_width});
+           {0, last_index - bin_count + 1,
+            since.time_since_epoch() / ScreeningParameters::frequency_bin_width});
        index <= last_index; ++index) {
     if (const Bin& bin = bins_[index % bin_count]; bin.index == index) {
       const auto [frequency_hz, time] = find_median(bin.samples, bin.sample_count);
@@ -129,7 +148,7 @@ std::optional<TimePoint> FrequencyMeter::find_time_below(const FrequencyModel& m
       measured_at = time;
     }
   }
-  const auto trend = compute_trend(model, until, max_extrapolation);
+  const auto trend = compute_trend(model, until, ScreeningParameters::max_frequency_extrapolation);
   const bool will_be_below =
       trend && trend->drop_hz + trend->drop_rate_hz_per_s * to_seconds(until - measured_at) >
                    model.nominal_hz - threshold_hz;

@@ -30,6 +30,8 @@ class FrequencyMeter {
   /// extrapolated from the latest samples to until.
   std::optional<TimePoint> find_time_below(const FrequencyModel& model, double threshold_hz,
                                            TimePoint since, TimePoint until) const;
+  /// The median sample of each 100 ms from since to until that has any, oldest first.
+  std::vector<std::pair<float, TimePoint>> list_medians(TimePoint since, TimePoint until) const;
 
  private:
   /// The first samples that were measured within one bin_width.
@@ -39,7 +41,6 @@ class FrequencyMeter {
     std::array<std::pair<float, TimePoint>, 9> samples{};
   };
 
-  static constexpr Duration bin_width = 100ms;
   static constexpr std::int64_t bin_count = 300;
 
   std::vector<Bin> bins_ = std::vector<Bin>(bin_count);

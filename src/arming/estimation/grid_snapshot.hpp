@@ -3,7 +3,7 @@
 #include <map>
 #include <optional>
 
-#include "arming/reporting/arming_alarm.hpp"
+#include "arming/types/arming_alarm.hpp"
 #include "base/time.hpp"
 #include "grid/grid_model.hpp"
 
@@ -37,6 +37,10 @@ struct PointState {
   bool may_be_shed = false;
   /// Its breaker has failed to open. A feeder is then the last resort, and a unit is not armed.
   bool has_failed_breaker = false;
+  /// For an untrusted unit: its meter works, and only its last sample predates a switching.
+  bool is_outdated = false;
+
+  bool is_measured() const { return is_trusted || is_outdated; }
 };
 
 /// The measured course of the frequency. A drop is nominal frequency minus frequency.
@@ -64,6 +68,8 @@ struct Imbalance {
   double surplus_mw = 0;
   /// Absent for an order.
   std::optional<ContingencyId> contingency;
+
+  bool operator==(const Imbalance&) const = default;
 };
 
 /// The screened state of the grid at one instant. Each vector is indexed as in GridModel.
@@ -89,6 +95,8 @@ struct GridSnapshot {
   std::optional<FrequencyTrend> frequency_trend;
   /// Those that the state above includes. The ones that the trend cannot show yet are added to it.
   std::vector<Imbalance> recent_imbalances;
+  /// The recovery of a supply, if that is the latest event and frequency_hz can still lag it.
+  std::optional<Imbalance> recent_return;
   /// Kept from new events, for relief that a storm has withheld.
   double reserved_surplus_mw = 0;
   /// What the previous table can still open within a zone's cap; in ascending order.

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "arming/estimation/grid_snapshot.hpp"
-#include "arming/reporting/table_details.hpp"
+#include "arming/types/table_details.hpp"
 #include "grid/islands.hpp"
 #include "grid/power_flow.hpp"
 

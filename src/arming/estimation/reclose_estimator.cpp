@@ -2,11 +2,10 @@
 
 #include <algorithm>
 
+#include "arming/estimation/screening_parameters.hpp"
+
 namespace ras {
 namespace {
-
-/// After this long, the schedule has moved on.
-constexpr Duration max_dispatch_age = 15min;
 
 bool is_measured(const PointState& feeder) {
   return feeder.is_closed && feeder.is_trusted && feeder.mw != 0;
@@ -88,7 +87,7 @@ void RecloseEstimator::record_loads(const GridSnapshot& snapshot) {
                make_nominal_snapshot(*model_, level).generators};
   }
   if (closed_count >= intact_.closed_count ||
-      std::chrono::abs(snapshot.time - intact_.time) > max_dispatch_age) {
+      std::chrono::abs(snapshot.time - intact_.time) > ScreeningParameters::max_dispatch_age) {
     intact_ = {snapshot.time, closed_count, snapshot.generators};
   }
   for (FeederId feeder = 0; feeder < reference_mw_.size(); ++feeder) {

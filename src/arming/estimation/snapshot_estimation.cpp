@@ -8,7 +8,7 @@
 #include <set>
 
 #include "arming/estimation/operating_point.hpp"
-#include "arming/reporting/alarm_text.hpp"
+#include "arming/types/alarm_text.hpp"
 #include "base/errors.hpp"
 #include "base/quantile.hpp"
 #include "grid/element_names.hpp"
@@ -177,9 +177,16 @@ void replace_refuted_supplies(const GridModel& model, const LoadRatio& load_rati
     const std::optional<float> output_mw =
         state.is_trusted ? find_refuting_mw(unit, evidence[index], state.mw, surplus_mw)
                          : evidence[index].relay_mw;
-    if (!output_mw ||
-        std::abs(*output_mw - estimates[index].mw) <=
-            max_supply_error * std::max<double>(unit.capacity_mw, std::abs(*output_mw))) {
+    if (!output_mw) {
+      continue;
+    }
+    if (std::abs(*output_mw - estimates[index].mw) <=
+        max_supply_error * std::max<double>(unit.capacity_mw, std::abs(*output_mw))) {
+      // The relays and the grid's balance are two sources, so the loss needs no high estimate.
+      if (!state.is_trusted) {
+        surplus_mw += *output_mw - state.mw;
+        state = {.mw = *output_mw, .max_mw = *output_mw};
+      }
       continue;
     }
     if (const ElementId element{ElementKind::generator, index}; state.is_trusted) {

@@ -4,7 +4,7 @@
 #include <span>
 
 #include "arming/estimation/grid_snapshot.hpp"
-#include "arming/reporting/table_details.hpp"
+#include "arming/types/table_details.hpp"
 
 namespace ras {
 

@@ -12,8 +12,9 @@
 #include "arming/estimation/cross_checks.hpp"
 #include "arming/estimation/open_branches.hpp"
 #include "arming/estimation/operating_point.hpp"
+#include "arming/estimation/screening_parameters.hpp"
 #include "arming/estimation/snapshot_estimation.hpp"
-#include "arming/reporting/alarm_text.hpp"
+#include "arming/types/alarm_text.hpp"
 #include "base/doubtful_position.hpp"
 #include "base/time_units.hpp"
 #include "grid/element_names.hpp"
@@ -33,14 +34,6 @@ Duration get_max_pickup_time() {
   return timing::scale_to_telemetry(8s);
 }
 constexpr float max_pickup_error = 0.03F;
-/// A sample from further in the future has a wrong clock, and would mask the samples after it.
-constexpr Duration max_clock_lead = 500ms;
-/// A jump is believed once the new value has persisted for this long.
-constexpr Duration step_confirmation_time = 400ms;
-/// Of infer_open_branches, which factors the network.
-constexpr Duration branch_check_interval = 500ms;
-/// The frequency has reached its lowest point by this time after a loss of supply.
-constexpr Duration max_nadir_delay = 5s;
 /// A change between two samples by this share of the value is a step. A step of the load needs this
 /// share of the feeders that have changed since, in one direction.
 double get_min_step() {
@@ -93,7 +86,7 @@ bool confirm_value(PointRecord& record, const PointSample& sample,
   if (!earlier_jump || std::abs(sample.value - *earlier_jump) > tolerance) {
     record.suspect_since = sample.measured_at;
   }
-  if (sample.measured_at - record.suspect_since >= step_confirmation_time) {
+  if (sample.measured_at - record.suspect_since >= ScreeningParameters::step_confirmation_time) {
     return true;
   }
   record.suspect_value = sample.value;
@@ -226,7 +219,10 @@ void distrust_outdated_supplies(const GridModel& model, std::span<const PointRec
   for (std::size_t index = 0; index < states.size(); ++index) {
     const TimePoint changed_at =
         model.generators[index].participation > 0 ? redispatched_at : reclosed_at;
-    states[index].is_trusted &= supplies[index].value_at >= changed_at || !states[index].is_closed;
+    PointState& state = states[index];
+    state.is_outdated =
+        state.is_trusted && state.is_closed && supplies[index].value_at < changed_at;
+    state.is_trusted &= !state.is_outdated;
   }
 }
 
@@ -234,7 +230,7 @@ void distrust_outdated_supplies(const GridModel& model, std::span<const PointRec
 /// showed it earlier. No shed is credited, and an unmeasured loss counts as capacity_mw.
 void add_recent_loss(const GridModel& model, std::size_t unit, const PointRecord& record,
                      GridSnapshot& snapshot) {
-  if (snapshot.time >= record.closed_at + max_nadir_delay) {
+  if (snapshot.time >= record.closed_at + ScreeningParameters::max_nadir_delay) {
     return;
   }
   snapshot.has_recent_loss = true;
@@ -388,7 +384,7 @@ void TelemetryStore::store_sample(const PointSample& sample, bool is_from_ems, T
   PointRecord& record = points_[get_kind_index(sample.point.kind)][sample.point.index];
   record.is_doubtfully_closed = is_doubtfully_closed(sample);
   // After the time has been set back, the record must not mask the samples that follow.
-  if (const Duration step = record.received_at - now; step > max_clock_lead) {
+  if (const Duration step = record.received_at - now; step > ScreeningParameters::max_clock_lead) {
     record.received_at = now;
     for (TimePoint* const time :
          {&record.value_at, &record.position_at, &record.closed_at, &record.opened_at,
@@ -413,7 +409,7 @@ void TelemetryStore::store_sample(const PointSample& sample, bool is_from_ems, T
       resumed_at_[record.substation] = now;
     }
   }
-  if (sample.measured_at > now + max_clock_lead) {
+  if (sample.measured_at > now + ScreeningParameters::max_clock_lead) {
     record.fault = ArmingAlarmKind::telemetry_late;
     return;
   }
@@ -486,7 +482,7 @@ void TelemetryStore::store_sample(const PointSample& sample, bool is_from_ems, T
 
 void TelemetryStore::infer_open_branches(TimePoint now) {
   if (now - std::max(branch_idled_at_, switched_at_) > get_frozen_time() ||
-      std::chrono::abs(now - branches_checked_at_) < branch_check_interval) {
+      std::chrono::abs(now - branches_checked_at_) < ScreeningParameters::branch_check_interval) {
     return;
   }
   branches_checked_at_ = now;
@@ -594,7 +590,8 @@ GridSnapshot TelemetryStore::take_snapshot(TimePoint now) const {
   confirm_doubtful_bays(*model_, *this, from_ends, to_ends, snapshot);
   // Until every point has reported since a switching, the flows do not belong to one state.
   for (PointState& branch : snapshot.branches) {
-    branch.is_trusted &= now - switched_at_ > get_max_report_gap() + step_confirmation_time;
+    branch.is_trusted &=
+        now - switched_at_ > get_max_report_gap() + ScreeningParameters::step_confirmation_time;
   }
   snapshot.frequency_trend =
       frequency_meter_.compute_trend(model_->frequency, now, get_max_report_gap());

@@ -3,13 +3,9 @@
 #include <cmath>
 #include <numeric>
 
-#include "arming/ac/ac_check.hpp"
-
 namespace ras {
 namespace {
 
-/// The search ends with an insecure import at most this share of the load above the limit.
-constexpr double tolerance_load_share = 0.0025;
 /// From an insecure present import to the lowest. A low import can be insecure too, so the secure
 /// range can be narrow.
 constexpr std::array descent_fractions = {1.0 / 64, 1.0 / 16, 0.15, 0.3, 0.5, 0.75, 1.0};
@@ -20,14 +16,10 @@ constexpr std::array previous_offsets = {0.0, 1.0, -1.0, 4.0, -4.0};
 
 ImportSearch::ImportSearch(const GridModel& model, GridSnapshot snapshot, Settings settings,
                            ComputeOptions options, double previous_mw)
-    : model_(&model),
-      dispatch_(model, std::move(snapshot)),
-      settings_(std::move(settings)),
-      options_(std::move(options)),
+    : dispatch_(model, std::move(snapshot)),
+      probe_(model, std::move(settings), std::move(options)),
       previous_mw_(previous_mw),
-      tolerance_mw_(std::max(0.1, tolerance_load_share * dispatch_.get_load_mw())) {
-  options_.includes_combinations = false;
-}
+      tolerance_mw_(get_search_tolerance_mw(dispatch_)) {}
 
 std::optional<double> ImportSearch::choose_probe_mw() const {
   const double present_mw = dispatch_.get_present_mw();
@@ -65,32 +57,14 @@ std::optional<double> ImportSearch::choose_probe_mw() const {
   return std::midpoint(*secure_mw_, *insecure_mw_);
 }
 
-// The AC check takes far longer, so it runs only where the DC model has passed.
-std::optional<ImportConstraint> ImportSearch::find_violation(const GridSnapshot& snapshot) {
-  const ComputedTable computed = compute_table(*model_, snapshot, settings_, options_);
-  if (probe_count_ == 0) {
-    basis_ = make_import_basis(computed.details, {}, false);
-  }
-  if (auto violation = find_import_violation(*model_, computed); violation || !model_->ac) {
-    return violation;
-  }
-  if (!voltage_floor_) {
-    voltage_floor_.emplace(*model_, dispatch_);
-  }
-  if (auto violation = voltage_floor_->find_violation(snapshot)) {
-    return violation;
-  }
-  const ComputedTable checked = compute_corrected_table(
-      *model_, snapshot, settings_, options_, run_ac_check(*model_, snapshot, settings_, options_));
-  return find_import_violation(*model_, checked);
-}
-
 void ImportSearch::run_probe() {
   const double import_mw = choose_probe_mw().value_or(dispatch_.get_present_mw());
   const bool is_present = probe_count_ == 0;
-  auto violation =
-      find_violation(is_present ? dispatch_.get_snapshot() : dispatch_.make_snapshot(import_mw));
-  basis_.is_secure |= is_present && !violation;
+  auto violation = probe_.find_violation(
+      dispatch_, is_present ? dispatch_.get_snapshot() : dispatch_.make_snapshot(import_mw));
+  if (is_present) {
+    basis_ = make_import_basis(probe_.get_details(), {}, !violation);
+  }
   (violation ? insecure_mw_ : secure_mw_) = import_mw;
   if (violation) {
     if (is_present) {
@@ -107,14 +81,7 @@ ImportConstraint ImportSearch::describe_constraint() const {
     constraint.description = "no import is secure; at present " + constraint.description;
     return constraint;
   }
-  if (insecure_mw_) {
-    return violation_;
-  }
-  return dispatch_.is_limited_by_capacity()
-             ? ImportConstraint{.kind = ImportConstraintKind::capacity,
-                                .description = "the interconnectors would be at their capacity"}
-             : ImportConstraint{.kind = ImportConstraintKind::generation,
-                                .description = "the units that make way would be at no output"};
+  return insecure_mw_ ? violation_ : describe_range_end(dispatch_);
 }
 
 ImportLimit ImportSearch::get_limit(InputRevisions revisions) const {

@@ -5,10 +5,7 @@
 // a probe that has passed. A bisection finds it, and starts from the previous limit if there is
 // one.
 
-#include "arming/compute_table.hpp"
-#include "arming/import_limit/import_dispatch.hpp"
-#include "arming/import_limit/import_verdict.hpp"
-#include "arming/import_limit/voltage_floor.hpp"
+#include "arming/import_limit/import_probe.hpp"
 
 namespace ras {
 
@@ -28,13 +25,10 @@ class ImportSearch {
 
  private:
   std::optional<double> choose_probe_mw() const;
-  std::optional<ImportConstraint> find_violation(const GridSnapshot& snapshot);
   ImportConstraint describe_constraint() const;
 
-  const GridModel* model_;
   ImportDispatch dispatch_;
-  Settings settings_;
-  ComputeOptions options_;
+  ImportProbe probe_;
   double previous_mw_;
   double tolerance_mw_;
   int probe_count_ = 0;
@@ -46,8 +40,6 @@ class ImportSearch {
   ImportConstraint present_violation_;
   /// Of the first probe, which is the present state.
   ImportBasis basis_;
-  /// Set by the first probe that reaches the AC check.
-  std::optional<VoltageFloor> voltage_floor_;
 };
 
 /// A whole search.

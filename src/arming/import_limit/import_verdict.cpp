@@ -6,7 +6,7 @@
 #include <numeric>
 
 #include "arming/estimation/operating_point.hpp"
-#include "arming/reporting/alarm_text.hpp"
+#include "arming/types/alarm_text.hpp"
 
 namespace ras {
 namespace {
@@ -49,7 +49,9 @@ ImportConstraint describe_single(const GridModel& model, const ComputedTable& co
   } else if (single.is_secure()) {
     effect = "needs a shed that is not armed, or at a substation that is not heard";
   } else if (single.get_insecurity() == Insecurity::shortfall) {
-    effect = "needs more shed than is available";
+    const std::vector<float>& zone_mw = computed.details.zone_sheddable_mw;
+    effect = std::reduce(zone_mw.begin(), zone_mw.end()) > 0 ? "needs more shed than is available"
+                                                             : "needs a shed";
   } else if (single.insecurity == Insecurity::voltage) {
     effect = "would leave a low voltage";
   } else if (single.insecurity == Insecurity::split) {

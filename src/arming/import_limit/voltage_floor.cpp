@@ -2,8 +2,8 @@
 
 #include <cmath>
 
-#include "arming/ac/ac_study.hpp"
-#include "arming/reporting/alarm_text.hpp"
+#include "arming/network/ac_study.hpp"
+#include "arming/types/alarm_text.hpp"
 
 namespace ras {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "arming/import_limit/import_dispatch.hpp"
-#include "arming/import_limit/import_limit.hpp"
+#include "arming/estimation/import_dispatch.hpp"
+#include "arming/types/import_limit.hpp"
 
 namespace ras {
 

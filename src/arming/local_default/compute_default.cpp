@@ -4,11 +4,11 @@
 
 #include <utility>
 
-#include "arming/compute_table.hpp"
+#include "arming/calculation/compute_table.hpp"
 #include "arming/local_default/default_quotas.hpp"
 #include "arming/local_default/default_shares.hpp"
-#include "arming/parallel_for.hpp"
-#include "arming/reporting/alarm_text.hpp"
+#include "arming/types/alarm_text.hpp"
+#include "base/parallel_for.hpp"
 #include "scheme/table/entry.hpp"
 
 namespace ras {

@@ -4,8 +4,8 @@
 #include <numeric>
 #include <utility>
 
-#include "arming/analysis/surplus_limit.hpp"
-#include "arming/compute_table.hpp"
+#include "arming/calculation/compute_table.hpp"
+#include "arming/network/surplus_limit.hpp"
 #include "arming/optimization/relief_bound.hpp"
 #include "scheme/table/entry.hpp"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "arming/compute_table.hpp"
+#include "arming/calculation/compute_table.hpp"
 #include "arming/local_default/load_range.hpp"
 
 namespace ras {

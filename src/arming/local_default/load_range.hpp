@@ -1,9 +1,9 @@
 #pragma once
 
-#include "arming/analysis/radial_losses.hpp"
 #include "arming/estimation/operating_point.hpp"
-#include "arming/local_default/default_entry.hpp"
-#include "arming/settings.hpp"
+#include "arming/network/radial_losses.hpp"
+#include "arming/optimization/default_entry.hpp"
+#include "arming/types/settings.hpp"
 
 namespace ras {
 

@@ -3,10 +3,10 @@
 #include <cmath>
 #include <numeric>
 
-#include "arming/analysis/radial_losses.hpp"
-#include "arming/analysis/surplus_limit.hpp"
 #include "arming/estimation/snapshot_estimation.hpp"
-#include "arming/sort_unique.hpp"
+#include "arming/network/radial_losses.hpp"
+#include "arming/network/surplus_limit.hpp"
+#include "base/sort_unique.hpp"
 
 namespace ras {
 namespace {
@@ -35,10 +35,12 @@ double predict_used_band_share(const GridModel& model, const GridSnapshot& snaps
   const double band_hz = model.frequency.nominal_hz - model.frequency.security_limit_hz;
   const std::optional<double> max_drop_hz = predict_max_drop_hz(model, snapshot);
   const std::optional<FrequencyTrend>& trend = snapshot.frequency_trend;
-  // The rate alone is too noisy, so the frequency must also be below its mean of the last seconds.
-  const bool is_falling = trend && max_drop_hz &&
-                          trend->drop_hz > trend->lagged_drop_hz + min_fall_hz &&
-                          *max_drop_hz > std::max(0.0, trend->drop_hz) + min_fall_hz;
+  // The rate is noisy. Unless it is steep enough to use the whole band, the frequency must also be
+  // below its mean of the last seconds.
+  const bool is_falling =
+      trend && max_drop_hz &&
+      (trend->drop_hz > trend->lagged_drop_hz + min_fall_hz || *max_drop_hz > band_hz) &&
+      *max_drop_hz > std::max(0.0, trend->drop_hz) + min_fall_hz;
   // An unknown deficit uses the whole band.
   return snapshot.has_recent_loss || is_falling
              ? std::clamp(max_drop_hz.value_or(band_hz) / band_hz, 0.0, 1.0)
@@ -54,7 +56,25 @@ double compute_free_headroom_share(const GridModel& model, const GridSnapshot& s
   return std::clamp(share, 0.0, 1 - predict_used_band_share(model, snapshot));
 }
 
-double compute_allowed_drop_hz(const GridModel& model, const GridSnapshot& snapshot) {
+/// The share of headroom_mw that a supply's return has given back, although the frequency may not
+/// show it yet. A further deficit of that size only restores the balance from before the return. A
+/// reclose can end the surplus within the table's life, so the share is at most 1.
+double compute_returned_share(const GridModel& model, const GridSnapshot& snapshot,
+                              std::span<const double> losses_mw, double headroom_mw) {
+  const std::optional<Imbalance>& recovery = snapshot.recent_return;
+  const double max_drop_hz =
+      model.frequency.nominal_hz - model.frequency.security_limit_hz + limit_error_hz;
+  if (!recovery || headroom_mw <= 0 || !snapshot.reclosing_feeders.empty() ||
+      predict_max_drop_hz(model, snapshot).value_or(HUGE_VAL) > max_drop_hz) {
+    return 0;
+  }
+  // The loss is 0 if the supply is on another island, or if its meter shows no power.
+  return std::min({recovery->surplus_mw, losses_mw[recovery->contingency.value()], headroom_mw}) /
+         headroom_mw;
+}
+
+double compute_allowed_drop_hz(const GridModel& model, const GridSnapshot& snapshot,
+                               double returned_share) {
   const FrequencyModel& frequency = model.frequency;
   const auto& stages_hz = frequency.underfrequency_stages_hz;
   const double floor_hz = stages_hz.empty() ? 0 : stages_hz.front() + stage_margin_hz;
@@ -64,7 +84,9 @@ double compute_allowed_drop_hz(const GridModel& model, const GridSnapshot& snaps
                                 : predict_used_band_share(model, snapshot);
   const double max_start_hz =
       std::lerp(frequency.nominal_hz, frequency.security_limit_hz - limit_error_hz, used_share);
-  return std::min(snapshot.frequency_hz, max_start_hz) - floor_hz;
+  return std::lerp(std::min(snapshot.frequency_hz, max_start_hz), frequency.nominal_hz,
+                   returned_share) -
+         floor_hz;
 }
 
 std::vector<double> list_losses_mw(const GridModel& model, const GridSnapshot& snapshot,
@@ -118,7 +140,6 @@ BalanceConstraint::BalanceConstraint(const GridModel& model, const OperatingPoin
       solution_(solution),
       radial_lines_(radial_lines),
       load_mw_(std::reduce(point_.feeder_mw.begin(), point_.feeder_mw.end())),
-      max_drop_hz_(compute_allowed_drop_hz(model, snapshot)),
       headroom_mw_(model.frequency.cap_headroom_mw(
           compute_max_loss_mw(compute_response({}, 0),
                               model.frequency.nominal_hz - model.frequency.security_limit_hz))),
@@ -130,8 +151,11 @@ BalanceConstraint::BalanceConstraint(const GridModel& model, const OperatingPoin
     real_losses_mw_[id] = 0;
     trimmed_cases_.push_back({id});
   }
-  headroom_mw_ *=
-      (1 - settings.balance_margin_percent / 100) * compute_free_headroom_share(model, snapshot);
+  const double returned_share =
+      compute_returned_share(model, snapshot, real_losses_mw_, headroom_mw_);
+  max_drop_hz_ = compute_allowed_drop_hz(model, snapshot, returned_share);
+  headroom_mw_ *= (1 - settings.balance_margin_percent / 100) *
+                  std::max(returned_share, compute_free_headroom_share(model, snapshot));
   for (ContingencyId id = 0; id < losses_mw_.size(); ++id) {
     supplies_mw_[id] = compute_effective_loss_mw(id);
     uncapped_losses_mw_.push_back(settings.gains[id] * settings.gain_scale * supplies_mw_[id]);

@@ -5,7 +5,7 @@
 // that go with a lost unit. The gap to the first under-frequency stage normally absorbs both, and
 // the frequency model is run for the losses that are large enough to doubt it.
 
-#include "arming/analysis/outage_model.hpp"
+#include "arming/network/outage_model.hpp"
 #include "arming/optimization/shed_order.hpp"
 #include "grid/frequency_response.hpp"
 #include "grid/radial_lines.hpp"
@@ -68,6 +68,8 @@ class BalanceConstraint {
   std::vector<ContingencySet> list_insecure_cases(double sheddable_mw) const;
   /// The same for larger sets, as limits on their total loss.
   CascadeLimits compute_cascade_limits(double sheddable_mw) const;
+  /// Whether the frequency stays above the first under-frequency stage, with the set's units.
+  bool is_secure(const ContingencySet& contingencies, double sheddable_mw) const;
 
  private:
   /// Bounds on the sums over a set of losses.
@@ -89,7 +91,6 @@ class BalanceConstraint {
   /// The loss that the rule must assume for the contingency alone to be secure.
   double compute_effective_loss_mw(ContingencyId contingency) const;
   double compute_drop_hz(std::span<const ContingencyId> lost, double loss_mw, double shed_mw) const;
-  bool is_secure(const ContingencySet& contingencies, double sheddable_mw) const;
   /// A total of up to max_total_mw, below which any set of losses within worst is secure.
   double compute_safe_total_mw(const WorstCase& worst, double max_total_mw) const;
 
@@ -101,7 +102,7 @@ class BalanceConstraint {
   const UnitTrips* unit_trips_ = nullptr;
   double load_mw_;
   /// From the frequency at the event to just above the first under-frequency stage.
-  double max_drop_hz_;
+  double max_drop_hz_ = 0;
   double headroom_mw_;
   std::vector<double> losses_mw_;
   std::vector<double> uncapped_losses_mw_;

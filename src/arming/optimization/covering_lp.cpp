@@ -12,11 +12,11 @@ constexpr double feasibility_tolerance = 1e-6;
 constexpr double min_pivot = 1e-7;
 constexpr double unbounded = 1e15;
 constexpr int max_pivot_count = 200;
-constexpr Eigen::Index block_size = 32;
-using RatioBlock = Eigen::Map<const Eigen::Array<double, block_size, 1>>;
+constexpr Eigen::Index ratio_block_size = 32;
+using RatioBlock = Eigen::Map<const Eigen::Array<double, ratio_block_size, 1>>;
 
 Eigen::Index count_blocks(Eigen::Index variable_count) {
-  return (variable_count + block_size - 1) / block_size;
+  return (variable_count + ratio_block_size - 1) / ratio_block_size;
 }
 
 /// Subtracts factor times the first count elements of source from target.
@@ -41,7 +41,8 @@ CoveringLp::CoveringLp(const Eigen::VectorXd& costs, const Eigen::VectorXd& uppe
       values_(Eigen::VectorXd::Zero(get_surplus_index(max_row_count))),
       upper_bounds_(Eigen::VectorXd::Constant(values_.size(), unbounded)),
       reduced_costs_(Eigen::VectorXd::Zero(values_.size())),
-      ratios_(Eigen::VectorXd::Constant(block_size * count_blocks(values_.size()), HUGE_VAL)) {
+      ratios_(
+          Eigen::VectorXd::Constant(ratio_block_size * count_blocks(values_.size()), HUGE_VAL)) {
   upper_bounds_.head(variable_count_) = upper_bounds;
   reduced_costs_.head(variable_count_) = costs;
   for (Eigen::Index row = 0; row < max_row_count; ++row) {
@@ -109,7 +110,7 @@ void CoveringLp::compute_ratios(const Row& leaving) {
   ratios_[leaving.basic] = HUGE_VAL;
   block_ratios_.resize(count_blocks(count_active()));
   for (Eigen::Index block = 0; block < std::ssize(block_ratios_); ++block) {
-    block_ratios_[block] = RatioBlock(&ratios_[block * block_size]).minCoeff();
+    block_ratios_[block] = RatioBlock(&ratios_[block * ratio_block_size]).minCoeff();
   }
 }
 
@@ -118,8 +119,8 @@ std::optional<Eigen::Index> CoveringLp::extract_entering_variable() {
   if (!std::isfinite(*lowest)) {
     return std::nullopt;
   }
-  double* const block = &ratios_[(lowest - block_ratios_.begin()) * block_size];
-  double* const ratio = std::find(block, block + block_size - 1, *lowest);
+  double* const block = &ratios_[(lowest - block_ratios_.begin()) * ratio_block_size];
+  double* const ratio = std::find(block, block + ratio_block_size - 1, *lowest);
   *ratio = HUGE_VAL;
   *lowest = RatioBlock(block).minCoeff();
   return ratio - ratios_.data();

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "arming/analysis/pair_set.hpp"
+#include "arming/network/pair_set.hpp"
 #include "scheme/table/entry.hpp"
 #include "scheme/table/unit_rule.hpp"
 
@@ -31,6 +31,7 @@ DraftTable::DraftTable(const OutageModel& outages, const ShedOrder& order, Commo
       common_(std::move(common)),
       singles_(common_.contingencies.size()),
       max_losses_(singles_.size()),
+      max_pair_losses_(singles_.size()),
       relief_lists_(outages, order, singles_),
       pair_weights_(singles_.size()) {
   std::ranges::transform(
@@ -69,6 +70,16 @@ void DraftTable::set_single(ContingencyId id, ContingencyRule rule, SingleEntry 
   max_losses_[id] = compute_max_loss(common_, rule);
   common_.contingencies[id] = std::move(rule);
   singles_[id] = std::move(single);
+}
+
+void DraftTable::set_pair_units(ContingencyId first, const std::vector<PairUnits>& pairs) {
+  common_.contingencies[first].pair_units = pairs;
+  std::uint64_t largest = 0;
+  for (const PairUnits& pair : pairs) {
+    largest = std::max(largest, sum_unit_losses(common_, pair.units));
+  }
+  // A triple has two pairs with one member.
+  max_pair_losses_[first] = std::min<std::size_t>(pairs.size(), 2) * largest;
 }
 
 double DraftTable::get_amended_load_mw(const ContingencySet& pair) const {
@@ -142,6 +153,13 @@ void DraftTable::compute_entry(const ContingencySet& contingencies, CaseEntry& e
   compute_effect(contingencies, entry);
 }
 
+void DraftTable::compute_unamended_entry(const ContingencySet& contingencies,
+                                         CaseEntry& entry) const {
+  entry.shed.members.clear();
+  insert_unamended_members(contingencies, entry.shed.members);
+  compute_effect(contingencies, entry);
+}
+
 void DraftTable::compute_effect(const ContingencySet& contingencies, CaseEntry& entry) const {
   std::array<ScaledVector, ContingencySet::max_size> effects;
   std::ranges::transform(contingencies, effects.begin(), [&](ContingencyId id) {
@@ -182,7 +200,7 @@ void DraftTable::list_corrections(const ContingencySet& contingencies, const Ran
 std::size_t DraftTable::compute_balance_depth(const ContingencySet& contingencies) const {
   std::uint64_t max_loss = 0;
   for (const ContingencyId id : contingencies) {
-    max_loss += max_losses_[id];
+    max_loss += max_losses_[id] + max_pair_losses_[id];
   }
   return max_loss <= common_.balance_headroom
              ? 0
@@ -219,10 +237,12 @@ double DraftTable::compute_unamended_load_mw(const ContingencySet& contingencies
   return order_.compute_load_mw(members);
 }
 
+double DraftTable::compute_deficit_mw(const ContingencySet& contingencies) const {
+  return order_.unit_mw *
+         std::max(0.0, double(compute_loss(contingencies)) - common_.balance_headroom);
+}
+
 double DraftTable::compute_min_load_mw(const ContingencySet& triple) const {
-  const auto compute_deficit_mw = [&](const ContingencySet& set) {
-    return order_.unit_mw * std::max(0.0, double(compute_loss(set)) - common_.balance_headroom);
-  };
   double min_load_mw = 0;
   for (const ContingencySet& pair : list_pairs(triple)) {
     const double deficit_mw = compute_deficit_mw(triple) - compute_deficit_mw(pair);

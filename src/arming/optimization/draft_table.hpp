@@ -61,6 +61,8 @@ class DraftTable {
   /// The most that the contingency adds to a balance level, apart from the reserves of a line that
   /// trips no unit.
   std::uint64_t get_max_loss(ContingencyId id) const { return max_losses_[id]; }
+  /// The most that the units of the pairs whose lower ID is first add to that.
+  std::uint64_t get_max_pair_loss(ContingencyId first) const { return max_pair_losses_[first]; }
   /// The loss that the balance counts for the set, with each of its units once.
   std::uint64_t compute_loss(const ContingencySet& contingencies) const;
 
@@ -68,6 +70,9 @@ class DraftTable {
   /// Applies the entry rule, as table/entry.hpp will to the finished table. The terms of triples
   /// are left out, and a single entry counts even if its contingency is not armed.
   void compute_entry(const ContingencySet& contingencies, CaseEntry& entry) const;
+
+  /// The same with no term of a pair, but with the balance for its units.
+  void compute_unamended_entry(const ContingencySet& contingencies, CaseEntry& entry) const;
 
   /// The two halves of compute_entry. More members may be added in between.
   void compute_members(const ContingencySet& contingencies, CaseEntry& entry) const;
@@ -82,6 +87,9 @@ class DraftTable {
   std::size_t compute_balance_depth(const ContingencySet& contingencies) const;
   /// The load that the balance and the single entries select, with no term of a pair.
   double compute_unamended_load_mw(const ContingencySet& contingencies) const;
+  void insert_unamended_members(const ContingencySet& contingencies, RankSet& members) const;
+  /// The set's loss beyond the headroom.
+  double compute_deficit_mw(const ContingencySet& contingencies) const;
 
   /// The load that a triple's entry needs for each of its losses of supply to be shed for in full
   /// if it comes last. The generators have then taken up what the other two's terms have shed.
@@ -93,6 +101,7 @@ class DraftTable {
 
   /// Must precede the first amendment. Threads may set different contingencies at once.
   void set_single(ContingencyId id, ContingencyRule rule, SingleEntry single);
+  void set_pair_units(ContingencyId first, const std::vector<PairUnits>& pairs);
   void add_amendment(const Amendment& amendment);
   /// Must precede the first amendment of a triple. Returns false if the pair has none.
   bool remove_amendment(const ContingencySet& pair);
@@ -112,7 +121,6 @@ class DraftTable {
 
   void index_last_term(std::uint32_t constraint);
   void insert_balance_members(const ContingencySet& contingencies, RankSet& members) const;
-  void insert_unamended_members(const ContingencySet& contingencies, RankSet& members) const;
   void compute_levels(const ContingencySet& contingencies, CaseEntry& entry) const;
 
   const OutageModel& outages_;
@@ -121,6 +129,7 @@ class DraftTable {
   std::vector<SingleEntry> singles_;
   /// By contingency.
   std::vector<std::uint64_t> max_losses_;
+  std::vector<std::uint64_t> max_pair_losses_;
   mutable ReliefLists relief_lists_;
   std::vector<DraftConstraint> constraints_;
   /// For each relief list that has a term, the index of its copy in constraints_.

@@ -4,7 +4,7 @@
 
 #include "arming/optimization/harmful_feeders.hpp"
 
-#include "arming/sort_unique.hpp"
+#include "base/sort_unique.hpp"
 
 namespace ras {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "arming/estimation/operating_point.hpp"
 #include "arming/optimization/relief_bound.hpp"
-#include "arming/settings.hpp"
+#include "arming/types/settings.hpp"
 
 namespace ras {
 

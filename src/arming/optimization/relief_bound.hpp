@@ -6,7 +6,7 @@
 #include <limits>
 #include <span>
 
-#include "arming/settings.hpp"
+#include "arming/types/settings.hpp"
 
 namespace ras {
 

@@ -4,7 +4,7 @@
 #include <mutex>
 
 #include "arming/optimization/single_entries.hpp"
-#include "arming/table_plan.hpp"
+#include "arming/optimization/table_plan.hpp"
 
 namespace ras {
 

@@ -1,6 +1,6 @@
 #include "arming/optimization/shed_limits.hpp"
 
-#include "arming/analysis/surplus_limit.hpp"
+#include "arming/network/surplus_limit.hpp"
 
 namespace ras {
 namespace {
@@ -64,14 +64,16 @@ double ShedLimits::compute_allowance_mw(const AvailableUnit& unit) const {
   return unit.output_mw * (1 / max_load_growth - damping_share) - surplus_mw * unit.shares.lowering;
 }
 
-double ShedLimits::compute_unit_allowance_mw(const ContingencySet& contingencies) const {
+double ShedLimits::compute_allowance_mw(const UnitIndices& units) const {
   double allowance_mw = 0;
-  if (unit_trips != nullptr) {
-    for (const std::uint32_t index : unit_trips->list_added(contingencies)) {
-      allowance_mw += compute_allowance_mw(unit_trips->get_units()[index]);
-    }
+  for (const std::uint32_t index : units) {
+    allowance_mw += compute_allowance_mw(unit_trips->get_units()[index]);
   }
   return allowance_mw;
+}
+
+double ShedLimits::compute_unit_allowance_mw(const ContingencySet& contingencies) const {
+  return unit_trips == nullptr ? 0 : compute_allowance_mw(unit_trips->list_added(contingencies));
 }
 
 double ShedLimits::compute_max_shed_mw(const ContingencySet& contingencies,

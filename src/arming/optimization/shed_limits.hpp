@@ -1,6 +1,6 @@
 #pragma once
 
-#include "arming/analysis/load_cuts.hpp"
+#include "arming/network/load_cuts.hpp"
 #include "arming/optimization/balance_constraint.hpp"
 #include "arming/optimization/relief_bound.hpp"
 #include "grid/radial_lines.hpp"
@@ -43,6 +43,7 @@ struct ShedLimits {
   /// What a unit's trip adds to surplus_mw, as in allowances_mw, and the sum over a set's units.
   double compute_allowance_mw(const AvailableUnit& unit) const;
   double compute_unit_allowance_mw(const ContingencySet& contingencies) const;
+  double compute_allowance_mw(const UnitIndices& units) const;
   /// Leaves reserved_mw of the surplus unused.
   double compute_max_shed_mw(const ContingencySet& contingencies, double reserved_mw = 0) const;
 };

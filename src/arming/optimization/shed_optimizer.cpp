@@ -8,9 +8,11 @@
 
 #include "arming/optimization/shed_optimizer.hpp"
 
-#include "arming/analysis/overload_search.hpp"
+#include <numeric>
+
 #include "arming/optimization/covering_lp.hpp"
-#include "arming/sort_unique.hpp"
+#include "arming/optimization/overload_search.hpp"
+#include "base/sort_unique.hpp"
 
 namespace ras {
 namespace {
@@ -24,6 +26,20 @@ constexpr std::size_t max_exchange_count = 12;
 constexpr int credit_step_count = 2;
 /// The rows on the total load outweigh those of all branches together.
 constexpr double total_row_weight = 2 * CoveringLp::max_row_count;
+
+/// A set of zones for a loop over all buses.
+class ZoneFlags {
+ public:
+  explicit ZoneFlags(const std::set<ZoneId>& zones)
+      : flags_(zones.empty() ? 0 : *zones.rbegin() + 1) {
+    std::ranges::for_each(zones, [&](ZoneId zone) { flags_[zone] = 1; });
+  }
+
+  bool contains(ZoneId zone) const { return zone < flags_.size() && flags_[zone] != 0; }
+
+ private:
+  std::vector<std::uint8_t> flags_;
+};
 
 class ShedProblem {
  public:
@@ -109,8 +125,9 @@ class ShedProblem {
         split_group(group, spares);
       }
     }
+    const ZoneFlags is_used(zones);
     for (Eigen::Index group = 0; group < free_mw_.size(); ++group) {
-      if (zones.contains(groups_[group]->zone)) {
+      if (is_used.contains(groups_[group]->zone)) {
         closing_groups_.push_back(group);
       }
     }
@@ -161,27 +178,34 @@ class ShedProblem {
   }
 
   std::vector<const BusGroup*> select_groups() const {
-    std::vector<const BusGroup*> groups;
-    for (const BusGroup& group : order_.groups) {
-      if (goal_.zones.empty() || goal_.zones.contains(group.zone)) {
-        groups.push_back(&group);
-      }
+    std::vector<const BusGroup*> groups(order_.groups.size());
+    std::iota(groups.begin(), groups.end(), order_.groups.data());
+    if (!goal_.zones.empty()) {
+      const ZoneFlags is_selected(goal_.zones);
+      std::erase_if(groups,
+                    [&](const BusGroup* group) { return !is_selected.contains(group->zone); });
     }
     return groups;
   }
 
   Eigen::VectorXd compute_free_loads() const {
-    const bool has_shed = !shed_.members.empty();
-    return Eigen::VectorXd::NullaryExpr(std::ssize(groups_), [&](Eigen::Index group) {
-      if (!has_shed) {
-        return groups_[group]->load_mw;
+    Eigen::VectorXd loads_mw = Eigen::VectorXd::NullaryExpr(
+        std::ssize(groups_), [&](Eigen::Index group) { return groups_[group]->load_mw; });
+    const BusGroup* previous = nullptr;
+    for (const Rank member : shed_.members.list_ranks()) {
+      if (order_.feeders[member].is_credited || &order_.get_group(member) == previous) {
+        continue;
       }
-      double load_mw = 0;
-      for (const Rank rank : groups_[group]->ranks) {
-        load_mw += shed_.members.contains(rank) ? 0 : order_.feeders[rank].load_mw;
+      previous = &order_.get_group(member);
+      if (const auto group = std::ranges::lower_bound(groups_, previous);
+          group != groups_.end() && *group == previous) {
+        double& load_mw = loads_mw[group - groups_.begin()] = 0;
+        for (const Rank rank : previous->ranks) {
+          load_mw += shed_.members.contains(rank) ? 0 : order_.feeders[rank].load_mw;
+        }
       }
-      return load_mw;
-    });
+    }
+    return loads_mw;
   }
 
   double get_max_total_mw() const {
@@ -352,8 +376,15 @@ class ShedProblem {
   std::optional<Candidate> find_closing_feeder() const {
     std::optional<Candidate> best;
     double best_cost = std::numeric_limits<double>::max();
+    const Row& widest = *std::ranges::max_element(rows_, {}, &Row::requirement_mw);
+    const double gap_mw = widest.requirement_mw - 2 * rounding_tolerance_mw;
     for (const Eigen::Index group : closing_groups_) {
       const BusGroup& bus = *groups_[group];
+      if (const double relief = widest.relief[group];
+          gap_mw > 0 &&
+          (relief * free_mw_[group] < gap_mw || relief * best_cost < bus.cost * gap_mw)) {
+        continue;
+      }
       for (const Rank rank : bus.ranks) {
         const double load_mw = order_.feeders[rank].load_mw;
         if (bus.cost * load_mw < best_cost && !taken_.contains(rank) &&

@@ -2,8 +2,8 @@
 
 #include <set>
 
-#include "arming/ac/ac_corrections.hpp"
 #include "arming/optimization/shed_order.hpp"
+#include "arming/types/ac_corrections.hpp"
 
 namespace ras {
 

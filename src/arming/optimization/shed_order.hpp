@@ -3,7 +3,7 @@
 // The feeders that a table may arm, in the order of the balance list. The rest of the calculation
 // names a feeder by its rank in that order, so that a depth into the list is a run of bits.
 
-#include "arming/analysis/outage_model.hpp"
+#include "arming/network/outage_model.hpp"
 #include "arming/optimization/rank_set.hpp"
 
 namespace ras {

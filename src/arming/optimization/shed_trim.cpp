@@ -6,8 +6,8 @@
 
 #include <numeric>
 
-#include "arming/analysis/overload_search.hpp"
-#include "arming/sort_unique.hpp"
+#include "arming/optimization/overload_search.hpp"
+#include "base/sort_unique.hpp"
 
 namespace ras {
 namespace {

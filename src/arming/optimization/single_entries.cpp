@@ -4,9 +4,9 @@
 #include <map>
 #include <utility>
 
-#include "arming/analysis/overload_search.hpp"
+#include "arming/optimization/overload_search.hpp"
 #include "arming/optimization/shed_trim.hpp"
-#include "arming/sort_unique.hpp"
+#include "base/sort_unique.hpp"
 
 namespace ras {
 namespace {

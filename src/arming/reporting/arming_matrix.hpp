@@ -1,6 +1,6 @@
 #pragma once
 
-#include "arming/reporting/table_details.hpp"
+#include "arming/types/table_details.hpp"
 #include "grid/grid_model.hpp"
 
 namespace ras {

@@ -1,6 +1,6 @@
 #include "arming/reporting/computed_image.hpp"
 
-#include "arming/local_default/default_entry.hpp"
+#include "arming/optimization/default_entry.hpp"
 #include "base/errors.hpp"
 #include "scheme/table/default_codec.hpp"
 

@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
-#include "arming/ac/ac_study.hpp"
 #include "arming/analysis/entry_physics.hpp"
 #include "arming/analysis/export_losses.hpp"
 #include "arming/estimation/island_views.hpp"
+#include "arming/network/ac_study.hpp"
 #include "arming/reporting/generator_advice.hpp"
 #include "arming/reporting/table_report.hpp"
 #include "scheme/table/entry.hpp"

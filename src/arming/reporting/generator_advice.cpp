@@ -6,9 +6,9 @@
 
 #include "arming/analysis/entry_physics.hpp"
 #include "arming/optimization/relief_program.hpp"
-#include "arming/parallel_for.hpp"
-#include "arming/reporting/alarm_text.hpp"
 #include "arming/reporting/table_report.hpp"
+#include "arming/types/alarm_text.hpp"
+#include "base/parallel_for.hpp"
 #include "scheme/table/entry.hpp"
 
 namespace ras {
@@ -55,8 +55,8 @@ std::vector<BranchOverload> list_base_overloads(const TableDetails& details,
   return overloads;
 }
 
-void report_base_overloads(const GridModel& model, const ComputeOptions& options,
-                           TableDetails& details) {
+void report_base_overloads(const GridModel& model, const PowerFlow& power_flow,
+                           const ComputeOptions& options, TableDetails& details) {
   for (const BaseOverload& overload : details.base_overloads) {
     add_alarm_item(details.alarms, ArmingAlarmKind::base_overload,
                    [&] { return describe_branch(model, overload.branch); },
@@ -68,7 +68,7 @@ void report_base_overloads(const GridModel& model, const ComputeOptions& options
   const std::vector<double> ratings_mw =
       list_branch_limits_mw(model, {}, options.get_ac_limits_mw());
   const std::vector<BranchOverload> overloads = list_base_overloads(details, ratings_mw);
-  const EntryPhysics intact(model, details, {});
+  const EntryPhysics intact(model, details, power_flow, {}, {});
   details.base_generator_changes = plan_generator_changes(
       model, intact.get_power_flow(), intact.solve_after_shed({}), ratings_mw, overloads);
   std::ranges::find(details.alarms, ArmingAlarmKind::base_overload, &ArmingAlarm::kind)->detail +=
@@ -194,10 +194,11 @@ std::string describe_advice(const GridModel& model, std::span<const BranchOverlo
                                     describe_changes(model, changes, 1)));
 }
 
-void report_shortfalls(const GridModel& model, const ComputeOptions& options,
-                       ComputedTable& computed, std::span<const ContingencyId> advised_singles) {
+void report_shortfalls(const GridModel& model, const PowerFlow& power_flow,
+                       const ComputeOptions& options, ComputedTable& computed,
+                       std::span<const ContingencyId> advised_singles) {
   TableDetails& details = computed.details;
-  report_base_overloads(model, options, details);
+  report_base_overloads(model, power_flow, options, details);
   const std::vector<Shortfall> shortfalls = list_shortfalls(model, computed);
   const std::vector<double> limits_mw =
       list_branch_limits_mw(model, details.base_overloads, options.get_ac_limits_mw());
@@ -209,7 +210,7 @@ void report_shortfalls(const GridModel& model, const ComputeOptions& options,
     if (options.includes_combinations && !entry.overloads.empty() && !is_advised) {
       const CommonSection& common = computed.table.common;
       const EntryPhysics physics(
-          model, details, ids,
+          model, details, power_flow, ids,
           ids.size() == 1 ? get_test_units(common, ids[0]) : get_unit_entry(common, ids));
       const FlowSolution solution =
           physics.solve_after_shed(ids.size() == 1 ? get_test_entry(computed.table, ids[0])

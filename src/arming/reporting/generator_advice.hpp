@@ -2,7 +2,9 @@
 
 // Where no bounded shed cures an overload, the operator is told which generator change would.
 
-#include "arming/compute_table.hpp"
+#include "arming/estimation/grid_snapshot.hpp"
+#include "arming/types/compute_options.hpp"
+#include "arming/types/settings.hpp"
 #include "grid/power_flow.hpp"
 
 namespace ras {
@@ -32,8 +34,8 @@ std::string describe_advice(const GridModel& model, std::span<const BranchOverlo
 
 /// Raises base_overload and shortfall from the finished details. A table with combinations also
 /// gets the generator changes for them, except for advised_singles, which are in ascending order.
-void report_shortfalls(const GridModel& model, const ComputeOptions& options,
-                       ComputedTable& computed,
+void report_shortfalls(const GridModel& model, const PowerFlow& power_flow,
+                       const ComputeOptions& options, ComputedTable& computed,
                        std::span<const ContingencyId> advised_singles = {});
 
 }  // namespace ras

@@ -1,5 +1,7 @@
 #include "arming/reporting/table_export.hpp"
 
+#include "base/parallel_for.hpp"
+
 namespace ras {
 namespace {
 
@@ -34,7 +36,7 @@ void add_constraint(const ShedOrder& order, const DraftConstraint& draft, Comput
 
 }  // namespace
 
-void export_table(const DraftTable& draft, ComputedTable& computed) {
+void export_table(const DraftTable& draft, std::size_t thread_count, ComputedTable& computed) {
   computed.table.common = draft.get_common();
   for (ZoneId zone = 0; zone < draft.get_common().zone_count; ++zone) {
     computed.table.zones.push_back({zone});
@@ -55,7 +57,8 @@ void export_table(const DraftTable& draft, ComputedTable& computed) {
   for (const DraftConstraint& constraint : draft.get_constraints()) {
     add_constraint(order, constraint, computed);
   }
-  std::ranges::for_each(computed.table.zones, index_armed_feeders);
+  run_parallel_for(computed.table.zones.size(), thread_count,
+                   [&](ZoneId zone) { index_armed_feeders(computed.table.zones[zone]); });
 }
 
 }  // namespace ras

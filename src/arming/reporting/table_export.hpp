@@ -5,6 +5,6 @@
 namespace ras {
 
 /// Splits the draft by zone into computed.table, and fills computed.details.constraints.
-void export_table(const DraftTable& draft, ComputedTable& computed);
+void export_table(const DraftTable& draft, std::size_t thread_count, ComputedTable& computed);
 
 }  // namespace ras

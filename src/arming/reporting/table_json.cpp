@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "arming/local_default/default_json.hpp"
+#include "arming/reporting/default_json.hpp"
 #include "arming/reporting/generator_advice.hpp"
 #include "base/errors.hpp"
 #include "scheme/protocol/table_image.hpp"
@@ -14,6 +14,7 @@ namespace ras {
 using Json = nlohmann::json;
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BalanceCredit, segment, amount)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PairUnits, partner, units)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BranchOverload, branch, flow_mw, overload_mw)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BaseOverload, branch, flow_mw, limit_mw)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GeneratorChange, generator, change_mw)
@@ -118,6 +119,9 @@ Json convert_common(const CommonSection& common) {
     }
     if (!rule.units.empty()) {
       contingencies.back()["units"] = rule.units;
+    }
+    if (!rule.pair_units.empty()) {
+      contingencies.back()["pair_units"] = rule.pair_units;
     }
     if (rule.source_count != 1) {
       contingencies.back()["source_count"] = rule.source_count;
@@ -236,6 +240,7 @@ CommonSection parse_common(const Json& common, std::uint32_t zone_count) {
       section.contingencies.back().radial_line = rule.at("radial_line").get<ContingencyId>();
     }
     section.contingencies.back().units = rule.value("units", std::vector<std::uint32_t>{});
+    section.contingencies.back().pair_units = rule.value("pair_units", std::vector<PairUnits>{});
     section.contingencies.back().source_count = rule.value("source_count", 1U);
   }
   section.units = common.value("units", std::vector<ArmedUnit>{});

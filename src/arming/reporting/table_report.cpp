@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
-#include "arming/analysis/radial_losses.hpp"
-#include "arming/reporting/alarm_text.hpp"
+#include "arming/network/radial_losses.hpp"
 #include "arming/reporting/explain.hpp"
+#include "arming/types/alarm_text.hpp"
 
 namespace ras {
 namespace {

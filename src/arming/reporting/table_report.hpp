@@ -1,8 +1,8 @@
 #pragma once
 
 #include "arming/optimization/balance_constraint.hpp"
-#include "arming/optimization/combinations.hpp"
-#include "arming/reporting/alarm_text.hpp"
+#include "arming/planning/combinations.hpp"
+#include "arming/types/alarm_text.hpp"
 
 namespace ras {
 

@@ -3,7 +3,7 @@
 #include <cmath>
 #include <numeric>
 
-#include "arming/analysis/surplus_limit.hpp"
+#include "arming/network/surplus_limit.hpp"
 #include "arming/units/unit_availability.hpp"
 #include "grid/trippable_units.hpp"
 #include "scheme/table/unit_rule.hpp"
@@ -155,9 +155,15 @@ void add_armed_units(const UnitTrips& trips, const ShedOrder& order, CommonSecti
 
 void remove_unused_units(CommonSection& common) {
   std::vector<bool> is_used(common.units.size());
-  for (const ContingencyRule& rule : common.contingencies) {
-    std::ranges::for_each(rule.units, [&](std::uint32_t index) { is_used[index] = true; });
-  }
+  const auto visit_indices = [&](const auto& visit) {
+    for (ContingencyRule& rule : common.contingencies) {
+      std::ranges::for_each(rule.units, visit);
+      for (PairUnits& pair : rule.pair_units) {
+        std::ranges::for_each(pair.units, visit);
+      }
+    }
+  };
+  visit_indices([&](std::uint32_t index) { is_used[index] = true; });
   std::vector<std::uint32_t> new_indices;
   std::vector<ArmedUnit> used;
   for (std::size_t index = 0; index < is_used.size(); ++index) {
@@ -166,9 +172,7 @@ void remove_unused_units(CommonSection& common) {
       used.push_back(common.units[index]);
     }
   }
-  for (ContingencyRule& rule : common.contingencies) {
-    std::ranges::for_each(rule.units, [&](std::uint32_t& index) { index = new_indices[index]; });
-  }
+  visit_indices([&](std::uint32_t& index) { index = new_indices[index]; });
   common.units = std::move(used);
   if (common.units.empty()) {
     common.max_generation_trip_kw = 0;

@@ -9,7 +9,7 @@ bool is_unit_usable(const GridModel& model, const GridSnapshot& snapshot, const 
                     UnitId id) {
   const PointState& state = snapshot.generators[get_generator_index(id)];
   const BusIndex bus = model.generators[get_generator_index(id)].bus;
-  return state.is_closed && state.is_trusted && state.is_sheddable && !state.is_bay_silent &&
+  return state.is_closed && state.is_measured() && state.is_sheddable && !state.is_bay_silent &&
          !state.has_failed_breaker && state.mw >= min_unit_output_mw &&
          snapshot.substations[model.buses[bus].substation] == SubstationHealth::healthy &&
          !model.substations[model.buses[bus].substation].is_ems_only &&

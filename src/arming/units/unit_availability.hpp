@@ -1,7 +1,7 @@
 #pragma once
 
 #include "arming/estimation/grid_snapshot.hpp"
-#include "arming/settings.hpp"
+#include "arming/types/settings.hpp"
 #include "grid/power_flow.hpp"
 
 namespace ras {

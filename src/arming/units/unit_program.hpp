@@ -11,7 +11,7 @@
 // solutions. Its margin depends on the entry, mostly through the governors that reach their
 // capacity, so it is linearized again around each solution that it rejects.
 
-#include "arming/analysis/overload_search.hpp"
+#include "arming/optimization/overload_search.hpp"
 #include "arming/optimization/shed_limits.hpp"
 
 namespace ras {

@@ -14,6 +14,8 @@ constexpr std::size_t secure_set_count = 4;
 constexpr std::size_t cheapest_set_count = 3;
 constexpr std::size_t alternative_set_count = 2;
 constexpr double max_candidate_cost_ratio = 1.2;
+/// With the earlier sets that are retained.
+constexpr std::size_t max_candidate_count = 8;
 
 /// The sets with the lowest values, of which at most count are returned.
 std::vector<UnitIndices> select_cheapest_sets(const std::map<UnitIndices, double>& costs,
@@ -144,11 +146,9 @@ class LineSearch {
   double max_cost_;
 };
 
-}  // namespace
-
-std::vector<UnitSet> search_unit_sets(SinglePlanner& planner, const DraftTable& table,
-                                      const ShedLimits& limits, ContingencyId id,
-                                      std::span<const UnitSet> previous_sets) {
+std::vector<UnitSet> search_present_sets(SinglePlanner& planner, const DraftTable& table,
+                                         const ShedLimits& limits, ContingencyId id,
+                                         std::span<const UnitSet> previous_sets) {
   if (!planner.can_trip_units(id)) {
     return {};
   }
@@ -168,6 +168,24 @@ std::vector<UnitSet> search_unit_sets(SinglePlanner& planner, const DraftTable& 
     candidates.push_back(trips.list_ids(set));
   }
   return candidates;
+}
+
+}  // namespace
+
+// A search often starts just after an event, when a line is open, or a unit is tripped or not
+// measured. Its result serves the tables after their return too.
+std::vector<UnitSet> search_unit_sets(SinglePlanner& planner, const DraftTable& table,
+                                      const ShedLimits& limits, ContingencyId id,
+                                      std::span<const UnitSet> previous_sets) {
+  std::vector<UnitSet> sets = search_present_sets(planner, table, limits, id, previous_sets);
+  const bool has_new_sets = !sets.empty();
+  const UnitTrips* const trips = table.get_outages().get_unit_trips();
+  for (const UnitSet& units : previous_sets) {
+    if (sets.size() < max_candidate_count && (!has_new_sets || !trips->find_indices(units))) {
+      sets.push_back(units);
+    }
+  }
+  return sets;
 }
 
 }  // namespace ras

@@ -11,6 +11,7 @@
 #include <cwchar>
 #include <cwctype>
 #include <map>
+#include <regex>
 #include <set>
 #include <utility>
 
@@ -65,7 +66,7 @@ bool has_other_unit(std::string_view header) {
          std::ranges::any_of(words, [&](const std::string& item) { return units.contains(item); });
 }
 
-bool is_header(const CsvRow& row, std::span<const CsvColumn> columns) {
+bool is_header(const CsvRow& row, std::span<const CsvColumn> columns, CsvTable::Layout layout) {
   const auto is_column_name = [&](const std::string& cell) {
     return match_header(cell, columns) != nullptr ||
            match_header(remove_annotation(cell), columns) != nullptr;
@@ -77,7 +78,8 @@ bool is_header(const CsvRow& row, std::span<const CsvColumn> columns) {
                           !cell[1].ends_with(':') && !is_column_name(cell[1]);
     count += is_column_name(*cell) && !is_label ? 1 : 0;
   }
-  return count >= min_matched_column_count;
+  return layout == CsvTable::Layout::series ? count > 0 && row.cells.size() > count
+                                            : count >= min_matched_column_count;
 }
 
 /// The cells of the malformed line, if it has any.
@@ -96,6 +98,22 @@ bool may_be_thousands(std::string_view text, char separator) {
   text.remove_prefix(text.starts_with('-') || text.starts_with('+') ? 1 : 0);
   const auto position = text.find(separator);
   return position >= 1 && position <= 3 && text.size() == position + 4 && text[0] != '0';
+}
+
+/// Removes the thousands separators of "1,234.5", "1.234,5" or "1 234". Any other text stays.
+void remove_digit_grouping(std::string& text) {
+  constexpr std::size_t max_number_size = 32;
+  if (text.size() > max_number_size || (text.find(',') == std::string::npos &&
+                                        text.find_first_of(" \xA0\xAF") == std::string::npos)) {
+    return;
+  }
+  static const std::regex grouped(
+      R"(-?[1-9]\d{0,2}(?:(,)\d{3}(?:,\d{3})*\.\d+|(\.)\d{3}(?:\.\d{3})*,\d+|( )\d{3}(?: \d{3})*(?:[.,]\d+)?))");
+  const std::string folded = fold_name(text);
+  if (std::smatch match; std::regex_match(folded, match, grouped)) {
+    text = folded;
+    std::erase(text, match[1].matched ? ',' : match[2].matched ? '.' : ' ');
+  }
 }
 
 /// text is UTF-8. Invalid bytes are kept.
@@ -154,16 +172,17 @@ std::optional<bool> parse_flag(std::string_view text) {
 }
 
 CsvTable CsvTable::load(const std::filesystem::path& path, const std::string& encoding,
-                        std::span<const CsvColumn> columns) {
+                        std::span<const CsvColumn> columns, Layout layout) {
   if (std::filesystem::is_regular_file(path) && std::filesystem::file_size(path) > max_file_size) {
     throw InputError("{}: the file is larger than {} MiB", path.string(), max_file_size >> 20);
   }
-  return {decode_text(read_file(path), encoding, path.string()), path.string(), columns};
+  return {decode_text(read_file(path), encoding, path.string()), path.string(), columns, layout};
 }
 
-CsvTable::CsvTable(std::string_view text, std::string file_name, std::span<const CsvColumn> columns)
+CsvTable::CsvTable(std::string_view text, std::string file_name, std::span<const CsvColumn> columns,
+                   Layout layout)
     : file_name_(std::move(file_name)) {
-  const auto is_header_row = [&](const CsvRow& row) { return is_header(row, columns); };
+  const auto is_header_row = [&](const CsvRow& row) { return is_header(row, columns, layout); };
   // The first line that no delimiter gets past, or SIZE_MAX.
   std::size_t malformed_line = 0;
   for (const char delimiter : {',', ';', '\t', '|'}) {
@@ -192,7 +211,7 @@ CsvTable::CsvTable(std::string_view text, std::string file_name, std::span<const
       throw InputError("{}:{}: a quotation mark is unbalanced", file_name_, *line);
     }
     delimiter_ = delimiter;
-    read_header(*header, columns);
+    read_header(*header, columns, layout);
     for (auto row = header + 1; row != split.rows.end(); ++row) {
       add_row(std::move(*row), *header);
     }
@@ -207,14 +226,16 @@ CsvTable::CsvTable(std::string_view text, std::string file_name, std::span<const
   std::ranges::transform(columns, std::back_inserter(names),
                          [](const CsvColumn& column) { return column.front(); });
   throw InputError(
-      "{}: no row is a header with at least two of the columns {}{}", file_name_,
+      "{}: no row is a header with {} of the columns {}{}", file_name_,
+      layout == Layout::series ? "a column of values and one" : "at least two",
       fmt::join(names, ", "),
       malformed_line == SIZE_MAX
           ? ""
           : fmt::format("; a quotation mark on line {} is unbalanced", malformed_line));
 }
 
-void CsvTable::read_header(const CsvRow& header, std::span<const CsvColumn> columns) {
+void CsvTable::read_header(const CsvRow& header, std::span<const CsvColumn> columns,
+                           Layout layout) {
   header_line_ = header.line;
   const auto has_exact_header = [&](const CsvColumn* column) {
     return std::ranges::any_of(header.cells, [&](const std::string& cell) {
@@ -235,6 +256,10 @@ void CsvTable::read_header(const CsvRow& header, std::span<const CsvColumn> colu
     if (column == nullptr) {
       if (!cell.empty()) {
         unknown_headers_.push_back(cell);
+      }
+      if (!cell.empty() && layout == Layout::series) {
+        series_columns_.push_back(
+            {.index = index, .label = fmt::format("the column '{:.80}'", cell)});
       }
     } else if (const MatchedColumn* const earlier = find_column(column->front())) {
       throw InputError("{}:{}: both '{}' and '{}' are headers of the column {}", file_name_,
@@ -275,10 +300,19 @@ void CsvTable::add_row(CsvRow row, const CsvRow& header) {
         "contains the separator",
         file_name_, row.line, row.cells.size(), header.cells.size());
   }
-  for (MatchedColumn& column : columns_) {
-    const std::string_view text = get_text(row, column.name);
-    column.has_decimal_comma |= text.find(',') != std::string::npos && !may_be_thousands(text, ',');
-    column.has_decimal_point |= text.find('.') != std::string::npos && !may_be_thousands(text, '.');
+  for (const MatchedColumn& column : series_columns_) {
+    if (column.index < row.cells.size()) {
+      remove_digit_grouping(row.cells[column.index]);
+    }
+  }
+  for (auto* const columns : {&columns_, &series_columns_}) {
+    for (MatchedColumn& column : *columns) {
+      const std::string_view text = column.get_text(row);
+      column.has_decimal_comma |=
+          text.find(',') != std::string::npos && !may_be_thousands(text, ',');
+      column.has_decimal_point |=
+          text.find('.') != std::string::npos && !may_be_thousands(text, '.');
+    }
   }
   rows_.push_back(std::move(row));
 }
@@ -312,38 +346,51 @@ void CsvTable::reject_similar_header(std::string_view column, std::string_view s
 
 void CsvTable::throw_error(const CsvRow& row, std::string_view column,
                            std::string_view problem) const {
-  const std::string_view text = get_text(row, column);
   const MatchedColumn* const match = find_column(column);
-  throw InputError("{}:{}: {} is {}, {}", file_name_, row.line,
-                   match != nullptr ? std::string_view(match->label) : column,
+  throw_cell_error(row, match != nullptr ? std::string_view(match->label) : column,
+                   get_text(row, column), problem);
+}
+
+void CsvTable::throw_cell_error(const CsvRow& row, std::string_view label, std::string_view text,
+                                std::string_view problem) const {
+  throw InputError("{}:{}: {} is {}, {}", file_name_, row.line, label,
                    text.empty() ? "empty" : fmt::format("'{:.80}'", text), problem);
 }
 
 std::string_view CsvTable::get_text(const CsvRow& row, std::string_view column) const {
   const MatchedColumn* const match = find_column(column);
-  return match != nullptr && match->index < row.cells.size() ? row.cells[match->index]
-                                                             : std::string_view();
+  return match != nullptr ? match->get_text(row) : std::string_view();
 }
 
 double CsvTable::get_number(const CsvRow& row, std::string_view column, double min,
                             double max) const {
   require_column({column});
-  std::string text(get_text(row, column));
-  const MatchedColumn& match = *find_column(column);
+  return parse_number(row, *find_column(column), min, max);
+}
+
+double CsvTable::get_series_number(const CsvRow& row, std::size_t index, double min,
+                                   double max) const {
+  return parse_number(row, series_columns_.at(index), min, max);
+}
+
+double CsvTable::parse_number(const CsvRow& row, const MatchedColumn& column, double min,
+                              double max) const {
+  std::string text(column.get_text(row));
   // Where a point groups thousands, spreadsheets separate cells by semicolons or tabs.
   const bool is_point_decimal =
-      !match.has_decimal_comma && (match.has_decimal_point || delimiter_ == ',');
+      !column.has_decimal_comma && (column.has_decimal_point || delimiter_ == ',');
   if ((may_be_thousands(text, '.') && !is_point_decimal) ||
-      (may_be_thousands(text, ',') && !match.has_decimal_comma)) {
-    throw_error(row, column,
-                "which is ambiguous; write a fourth decimal, or no thousands separator");
+      (may_be_thousands(text, ',') && !column.has_decimal_comma)) {
+    throw_cell_error(row, column.label, column.get_text(row),
+                     "which is ambiguous; write a fourth decimal, or no thousands separator");
   }
   std::ranges::replace(text, ',', '.');
   const char* const end = text.data() + text.size();
   double value = 0;
   const auto result = std::from_chars(text.data() + (text.starts_with('+') ? 1 : 0), end, value);
   if (result.ec != std::errc{} || result.ptr != end || !(value >= min && value <= max)) {
-    throw_error(row, column, fmt::format("but must be a plain number from {} to {}", min, max));
+    throw_cell_error(row, column.label, column.get_text(row),
+                     fmt::format("but must be a plain number from {} to {}", min, max));
   }
   return value;
 }

@@ -28,11 +28,19 @@ class CsvTable {
  public:
   static constexpr std::size_t max_file_size = std::size_t{64} << 20;
 
-  /// The header is the first row that has at least two of the columns. text is UTF-8.
-  CsvTable(std::string_view text, std::string file_name, std::span<const CsvColumn> columns);
+  enum class Layout : std::uint8_t {
+    /// The header is the first row that has at least two of the columns.
+    fixed_columns,
+    /// It is the first that has one of them and any other header. The others' columns hold numbers.
+    series,
+  };
+
+  /// text is UTF-8.
+  CsvTable(std::string_view text, std::string file_name, std::span<const CsvColumn> columns,
+           Layout layout = Layout::fixed_columns);
   /// encoding is a name that iconv knows, such as UTF-8, UTF-16 or WINDOWS-1252.
   static CsvTable load(const std::filesystem::path& path, const std::string& encoding,
-                       std::span<const CsvColumn> columns);
+                       std::span<const CsvColumn> columns, Layout layout = Layout::fixed_columns);
 
   /// The rows below the header that are not empty; at least one.
   const std::vector<CsvRow>& get_rows() const { return rows_; }
@@ -53,6 +61,8 @@ class CsvTable {
   /// Empty if the cell is empty or the column is absent.
   std::string_view get_text(const CsvRow& row, std::string_view column) const;
   double get_number(const CsvRow& row, std::string_view column, double min, double max) const;
+  /// For Layout::series. index is that of the column's header in get_unknown_headers.
+  double get_series_number(const CsvRow& row, std::size_t index, double min, double max) const;
   std::uint32_t get_integer(const CsvRow& row, std::string_view column, std::uint32_t min,
                             std::uint32_t max) const;
   /// An empty cell is false.
@@ -74,17 +84,26 @@ class CsvTable {
     /// Whether some cell has this separator where it cannot group thousands.
     bool has_decimal_comma = false;
     bool has_decimal_point = false;
+
+    std::string_view get_text(const CsvRow& row) const {
+      return index < row.cells.size() ? row.cells[index] : std::string_view();
+    }
   };
 
-  void read_header(const CsvRow& header, std::span<const CsvColumn> columns);
+  void read_header(const CsvRow& header, std::span<const CsvColumn> columns, Layout layout);
   void add_row(CsvRow row, const CsvRow& header);
   const MatchedColumn* find_column(std::string_view column) const;
+  double parse_number(const CsvRow& row, const MatchedColumn& column, double min, double max) const;
+  [[noreturn]] void throw_cell_error(const CsvRow& row, std::string_view label,
+                                     std::string_view text, std::string_view problem) const;
 
   std::string file_name_;
   char delimiter_ = ',';
   std::size_t header_line_ = 0;
   std::vector<MatchedColumn> columns_;
   std::vector<std::string> unknown_headers_;
+  /// Parallel to unknown_headers_, for Layout::series.
+  std::vector<MatchedColumn> series_columns_;
   std::vector<CsvRow> title_rows_;
   std::vector<CsvRow> rows_;
 };

@@ -4,7 +4,7 @@
 
 #include <fmt/format.h>
 
-#include "controller/controller_view.hpp"
+#include "controller/types/controller_view.hpp"
 #include "grid/grid_model.hpp"
 
 namespace ras {

@@ -2,11 +2,11 @@
 
 #include <ranges>
 
+#include "controller/alarms/alarm_parameters.hpp"
+
 namespace ras {
 namespace {
 
-/// Another controller may raise an alarm this much earlier, and have it acknowledged.
-constexpr Duration max_raise_skew = 2s;
 /// A leader that commits this many versions and no requested removal has refused it.
 constexpr Version refusal_version_count = 3;
 /// Bounds the size of a report to a peer.
@@ -26,9 +26,9 @@ bool AlarmManager::is_acknowledgement_current(const OccurrenceEnd& end) const {
     return false;
   }
   const Alarm& alarm = state->second.alarm;
-  return alarm.raised_at <= end.acknowledged_at + max_raise_skew ||
+  return alarm.raised_at <= end.acknowledged_at + AlarmParameters::max_raise_skew ||
          (alarm.acknowledgement && end.ended_at &&
-          alarm.raised_at < *end.ended_at - max_raise_skew);
+          alarm.raised_at < *end.ended_at - AlarmParameters::max_raise_skew);
 }
 
 void AlarmManager::add_alarm_times(raft::PeerId peer, CoverageReport& report) const {
@@ -78,7 +78,7 @@ std::vector<ElementId> AlarmManager::list_recent_elements(const std::string& key
 
 void AlarmManager::update(std::vector<Alarm> conditions, TimePoint now, Duration monotonic) {
   if (context_.consensus.is_caught_up) {
-    warm_up_end_ = std::min(warm_up_end_, monotonic + warm_up_time);
+    warm_up_end_ = std::min(warm_up_end_, monotonic + AlarmParameters::warm_up_time);
   }
   is_warming_up_ = monotonic < warm_up_end_;
   for (Alarm& condition : conditions) {
@@ -102,7 +102,8 @@ void AlarmManager::update(std::vector<Alarm> conditions, TimePoint now, Duration
     }
   }
   std::erase_if(states_, [&](const auto& entry) {
-    return entry.second.has_cleared && monotonic - entry.second.held_at > chatter_window &&
+    return entry.second.has_cleared &&
+           monotonic - entry.second.held_at > AlarmParameters::chatter_window &&
            !context_.state.get_orders().alarm_acknowledgements.contains(entry.first);
   });
   alarms_ = std::make_shared<const std::vector<Alarm>>(std::move(alarms));
@@ -121,14 +122,15 @@ void AlarmManager::observe_condition(Alarm condition, TimePoint now, Duration mo
   for (const ElementId element : condition.elements) {
     has_worsened |= state.element_times.insert_or_assign(element, monotonic).second;
   }
-  std::erase_if(state.element_times,
-                [&](const auto& entry) { return monotonic - entry.second > chatter_window; });
+  std::erase_if(state.element_times, [&](const auto& entry) {
+    return monotonic - entry.second > AlarmParameters::chatter_window;
+  });
   if (is_first) {
     const bool may_be_older = monotonic < warm_up_end_ && !is_local(condition);
     state.occurrence_start =
-        may_be_older || condition.is_latched ? TimePoint{} : now - max_raise_skew;
+        may_be_older || condition.is_latched ? TimePoint{} : now - AlarmParameters::max_raise_skew;
   } else if (state.has_cleared && !condition.is_latched) {
-    state.is_intermittent = monotonic - state.held_at <= chatter_window;
+    state.is_intermittent = monotonic - state.held_at <= AlarmParameters::chatter_window;
   } else if (has_worsened) {
     state.occurrence_start = now;
   }
@@ -142,14 +144,14 @@ void AlarmManager::observe_condition(Alarm condition, TimePoint now, Duration mo
 
 bool AlarmManager::update_state(AlarmState& state, TimePoint now, Duration monotonic) {
   Alarm& alarm = state.alarm;
-  const Duration clear_delay = state.is_intermittent ? chatter_window : Duration{};
+  const Duration clear_delay = state.is_intermittent ? AlarmParameters::chatter_window : Duration{};
   if (!state.has_cleared && monotonic > state.held_at + clear_delay) {
     state.has_cleared = true;
     state.held_at = monotonic;
     state.occurrence_start = alarm.is_latched ? state.occurrence_start : now;
   }
   if (state.occurrence_start == TimePoint{} && !are_elements_acknowledged(alarm).value_or(true)) {
-    state.occurrence_start = alarm.raised_at - max_raise_skew;
+    state.occurrence_start = alarm.raised_at - AlarmParameters::max_raise_skew;
   }
   const bool was_acknowledged = std::exchange(alarm.acknowledgement, std::nullopt).has_value();
   const auto& acknowledgements = context_.state.get_orders().alarm_acknowledgements;

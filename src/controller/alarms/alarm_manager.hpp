@@ -1,6 +1,6 @@
 #pragma once
 
-#include "controller/context.hpp"
+#include "controller/types/context.hpp"
 
 namespace ras {
 
@@ -12,13 +12,9 @@ namespace ras {
 /// acknowledgement from the replicated state when its occurrence ends.
 class AlarmManager {
  public:
-  /// An alarm that is raised again within this time then clears only after this long without its
-  /// condition. An element that returns to an active alarm within it is not new.
-  static constexpr Duration chatter_window = 10s;
-  /// From catching up with the log until every standing condition has been found.
-  static constexpr Duration warm_up_time = 20s;
+  using Context = ContextOf<uses::State, uses::Consensus, uses::Clock, uses::Output>;
 
-  explicit AlarmManager(const ControllerContext& context) : context_(context) {}
+  explicit AlarmManager(const Context& context) : context_(context) {}
 
   /// Of conditions with the same key, the first counts. Publishes the changes. Durations are
   /// measured with monotonic.
@@ -69,7 +65,7 @@ class AlarmManager {
   /// For a stored acknowledgement from before state.occurrence_start.
   void remove_acknowledgement(AlarmState& state, TimePoint acknowledged_at);
 
-  const ControllerContext& context_;
+  Context context_;
   std::map<std::string, AlarmState> states_;
   Duration warm_up_end_ = Duration::max();
   bool is_warming_up_ = true;

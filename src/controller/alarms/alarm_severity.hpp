@@ -1,6 +1,6 @@
 #pragma once
 
-#include "controller/alarms/alarm.hpp"
+#include "controller/types/alarm.hpp"
 
 namespace ras {
 

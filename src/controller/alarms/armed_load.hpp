@@ -4,7 +4,7 @@
 // IEC 104 all take it from here, and it equals what evaluate_what_if gives for a single loss.
 
 #include "arming/reporting/arming_matrix.hpp"
-#include "controller/controller_view.hpp"
+#include "controller/types/controller_view.hpp"
 
 namespace ras {
 

@@ -5,7 +5,7 @@
 
 namespace ras {
 
-void DefaultMonitor::add_alarms(const ControllerContext& context, const FieldHealth& health,
+void DefaultMonitor::add_alarms(const StateContext& context, const FieldHealth& health,
                                 Duration monotonic, std::vector<Alarm>& alarms) {
   const auto previous = std::exchange(differences_, {});
   std::vector<ElementId> outdated;
@@ -25,8 +25,8 @@ void DefaultMonitor::add_alarms(const ControllerContext& context, const FieldHea
     }
   }
   if (!outdated.empty()) {
-    add_alarm(alarms, alarm_names::default_outdated, "", list_first_names(context.model, outdated),
-              outdated);
+    add_alarm(alarms, alarm_names::default_outdated, "",
+              list_first_names(context.get_model(), outdated), outdated);
   }
 }
 

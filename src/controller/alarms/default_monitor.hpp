@@ -1,8 +1,8 @@
 #pragma once
 
-#include "controller/alarms/alarm.hpp"
-#include "controller/context.hpp"
-#include "controller/controller_view.hpp"
+#include "controller/types/alarm.hpp"
+#include "controller/types/context.hpp"
+#include "controller/types/controller_view.hpp"
 
 namespace ras {
 
@@ -10,7 +10,7 @@ namespace ras {
 class DefaultMonitor {
  public:
   /// Adds default_outdated. Call at least once a second.
-  void add_alarms(const ControllerContext& context, const FieldHealth& health, Duration monotonic,
+  void add_alarms(const StateContext& context, const FieldHealth& health, Duration monotonic,
                   std::vector<Alarm>& alarms);
 
  private:

@@ -3,14 +3,13 @@
 #include <cmath>
 
 #include "controller/alarms/alarm_conditions.hpp"
+#include "controller/alarms/alarm_parameters.hpp"
 #include "grid/detector_sites.hpp"
 #include "grid/element_names.hpp"
 
 namespace ras {
 namespace {
 
-/// A difference between the relays and the substation's meter must outlast their delays.
-constexpr Duration mismatch_persistence = 5s;
 /// Below this many standard pickups the two are not compared.
 constexpr double min_compared_pickups = 5;
 constexpr double max_relative_mismatch = 0.5;
@@ -34,7 +33,7 @@ std::optional<float> find_metered_mw(const Contingency& contingency,
   const PointRecord& meter = *telemetry.find_point(
       {contingency.kind == ContingencyKind::line ? PointKind::branch_from : PointKind::generator,
        contingency.element});
-  return meter.fault || now - meter.value_at > mismatch_persistence / 2
+  return meter.fault || now - meter.value_at > AlarmParameters::mismatch_persistence / 2
              ? std::nullopt
              : std::optional(meter.value);
 }
@@ -43,7 +42,7 @@ std::optional<float> find_metered_mw(const Contingency& contingency,
 std::optional<float> filter_mismatch(std::optional<float> value_mw, TimePoint now,
                                      TimePoint& since) {
   since = value_mw ? std::min(since, now) : no_deadline;
-  return since <= now - mismatch_persistence ? value_mw : std::nullopt;
+  return since <= now - AlarmParameters::mismatch_persistence ? value_mw : std::nullopt;
 }
 
 /// The metered power of the element, if it contradicts the relays.
@@ -150,7 +149,6 @@ std::optional<Duration> find_scan_interval(const FieldHealth& health, std::uint3
 std::optional<FrequencyReading> find_frequency_reading(const GridModel& model,
                                                        const TelemetryStore& telemetry,
                                                        NodeId detector, TimePoint now) {
-  constexpr Duration max_age = 500ms;
   constexpr std::size_t max_meter_count = 24;
   constexpr std::size_t median_count = 3;
   const std::size_t count = model.substations.size();
@@ -167,7 +165,7 @@ std::optional<FrequencyReading> find_frequency_reading(const GridModel& model,
       }
       const double frequency_hz = meter->suspect_value.value_or(meter->value);
       const TimePoint measured_at = meter->suspect_value ? meter->measured_at : meter->value_at;
-      if (now - measured_at <= max_age) {
+      if (now - measured_at <= AlarmParameters::max_frequency_age) {
         scans.push_back(
             {static_cast<float>(frequency_hz / model.frequency.nominal_hz - 1), measured_at});
       }

@@ -3,7 +3,7 @@
 // Whether the loss of each contingency's element would be detected, from the detectors' heartbeats.
 
 #include "arming/estimation/telemetry_store.hpp"
-#include "controller/controller_view.hpp"
+#include "controller/types/controller_view.hpp"
 
 namespace ras {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "controller/alarms/alarm.hpp"
-#include "controller/ems_report.hpp"
+#include "controller/types/alarm.hpp"
+#include "controller/types/ems_report.hpp"
 #include "grid/grid_model.hpp"
 
 namespace ras {

@@ -14,7 +14,7 @@ TimePoint get_last_heard(const NodeHealth& node) {
 
 }  // namespace
 
-FieldMonitor::FieldMonitor(const ControllerContext& context, TimePoint now)
+FieldMonitor::FieldMonitor(const Context& context, TimePoint now)
     : context_(context), started_at_(now) {
   adopt_model();
 }
@@ -24,16 +24,16 @@ void FieldMonitor::adopt_model() {
     nodes.resize(count);
     for (std::uint32_t index = 0; index < count; ++index) {
       nodes[index].node = {role, index};
-      nodes[index].is_retired = is_retired(context_.model, nodes[index].node);
+      nodes[index].is_retired = is_retired(context_.get_model(), nodes[index].node);
       nodes[index].is_ems_only = role == Role::substation &&
-                                 context_.model.substations[index].is_ems_only &&
-                                 !context_.model.substations[index].is_retired;
+                                 context_.get_model().substations[index].is_ems_only &&
+                                 !context_.get_model().substations[index].is_retired;
       nodes[index].pending_step = PendingStep::none;
     }
   };
-  health_.element_states.resize(context_.model.contingencies.size(), ElementState::unknown);
-  update_nodes(health_.substations, Role::substation, context_.model.substations.size());
-  update_nodes(health_.detectors, Role::detector, 2 * context_.model.detector_sites.size());
+  health_.element_states.resize(context_.get_model().contingencies.size(), ElementState::unknown);
+  update_nodes(health_.substations, Role::substation, context_.get_model().substations.size());
+  update_nodes(health_.detectors, Role::detector, 2 * context_.get_model().detector_sites.size());
 }
 
 bool FieldMonitor::add_heartbeat(NodeId sender, const Heartbeat& heartbeat, std::size_t plane,
@@ -46,13 +46,13 @@ bool FieldMonitor::add_heartbeat(NodeId sender, const Heartbeat& heartbeat, std:
   node.heartbeat = heartbeat;
   node.heard_at.at(plane) = now;
   node.is_silent = is_silent(node, now);
-  update_element_health(context_.model, context_.telemetry, node);
+  update_element_health(context_.get_model(), context_.telemetry, node);
   if (sender.role == Role::detector) {
-    auto readings = compare_with_partner(context_.model, context_.telemetry,
+    auto readings = compare_with_partner(context_.get_model(), context_.telemetry,
                                          health_.detectors[sender.index ^ 1], node);
     const auto frequency =
         heartbeat.needs_frequency
-            ? find_frequency_reading(context_.model, context_.telemetry, sender, now)
+            ? find_frequency_reading(context_.get_model(), context_.telemetry, sender, now)
             : std::nullopt;
     if (!readings.empty() || frequency) {
       context_.outbox.messages.push_back(

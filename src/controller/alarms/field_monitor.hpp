@@ -1,7 +1,8 @@
 #pragma once
 
-#include "controller/context.hpp"
-#include "controller/controller_view.hpp"
+#include "controller/alarms/alarm_parameters.hpp"
+#include "controller/types/context.hpp"
+#include "controller/types/controller_view.hpp"
 
 namespace ras {
 
@@ -9,7 +10,10 @@ namespace ras {
 /// the failures of breakers.
 class FieldMonitor {
  public:
-  FieldMonitor(const ControllerContext& context, TimePoint now);
+  using Context =
+      ContextOf<uses::State, uses::Estimator, uses::Telemetry, uses::Consensus, uses::Output>;
+
+  FieldMonitor(const Context& context, TimePoint now);
 
   /// Call after the context's model has changed.
   void adopt_model();
@@ -43,12 +47,12 @@ class FieldMonitor {
   bool is_unheard(const NodeHealth& detector) const;
   bool is_silent(const NodeHealth& node, TimePoint now) const;
 
-  const ControllerContext& context_;
+  Context context_;
   FieldHealth health_;
   TimePoint started_at_;
   /// For each detector that has ever been heard: the last time at which is_unheard was false.
   std::map<std::uint32_t, TimePoint> unlisted_at_;
-  RateLimit silence_checks_{500ms};
+  RateLimit silence_checks_{AlarmParameters::silence_check_interval};
 };
 
 }  // namespace ras

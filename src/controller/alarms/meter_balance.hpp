@@ -1,6 +1,6 @@
 #pragma once
 
-#include "controller/context.hpp"
+#include "controller/types/context.hpp"
 
 namespace ras {
 

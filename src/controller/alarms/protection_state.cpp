@@ -206,8 +206,17 @@ std::array<std::uint32_t, protection_state_names.size()> count_protection_states
 
 ImportLimit assess_import_limit(const GridModel& model, const FieldHealth& field,
                                 const TableDetails& details,
-                                std::span<const ArmingMatrix::Row> rows) {
+                                std::span<const ArmingMatrix::Row> rows, bool is_monitor_only) {
   ImportLimit limit = details.import_limit;
+  if (is_monitor_only) {
+    const std::string released =
+        limit.is_unknown()
+            ? ""
+            : fmt::format("; with its outputs released, the table's limit is {:.0f} MW",
+                          limit.limit_mw);
+    return {.constraint = {.description = "the scheme is monitor-only" + released},
+            .snapshot_time = limit.snapshot_time};
+  }
   for (ContingencyId id = 0; id < details.contingencies.size(); ++id) {
     if (!may_be_import(model, details, id)) {
       continue;
@@ -281,7 +290,8 @@ void add_import_alarm(const GridModel& model, const FieldHealth& field,
       }
     }
   }
-  if (const ImportLimit limit = assess_import_limit(model, field, details, rows);
+  if (const ImportLimit limit =
+          assess_import_limit(model, field, details, rows, state.get_history().is_monitor_only());
       limit.limit_mw < std::min(details.import_limit.limit_mw, details.import_mw)) {
     add_alarm(alarms,
               arming_alarm_names[static_cast<std::size_t>(ArmingAlarmKind::import_limit_exceeded)],

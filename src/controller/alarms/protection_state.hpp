@@ -3,7 +3,7 @@
 // What would happen if an element were lost now, given the table and the health of the field.
 
 #include "arming/reporting/arming_matrix.hpp"
-#include "controller/controller_view.hpp"
+#include "controller/types/controller_view.hpp"
 
 namespace ras {
 
@@ -55,9 +55,10 @@ std::array<std::uint32_t, protection_state_names.size()> count_protection_states
 
 /// The table's safe import limit, lowered so that an undetectable import's loss needs no
 /// shed, and that no loss needs the unreachable targets in rows, which are the table's or empty.
+/// It counts on the shed, so it is unknown if is_monitor_only.
 ImportLimit assess_import_limit(const GridModel& model, const FieldHealth& field,
                                 const TableDetails& details,
-                                std::span<const ArmingMatrix::Row> rows);
+                                std::span<const ArmingMatrix::Row> rows, bool is_monitor_only);
 
 /// breaker_defective, with the failed breakers and the contingencies whose entries need one.
 void add_defective_breaker_alarm(const GridModel& model, const ReplicatedState& state,

@@ -1,12 +1,11 @@
 #include "controller/alarms/underfrequency_sheds.hpp"
 
 #include "controller/alarms/alarm_conditions.hpp"
+#include "controller/alarms/alarm_parameters.hpp"
 #include "controller/estimation/state_estimator.hpp"
 
 namespace ras {
 namespace {
-
-constexpr Duration max_trip_gap = 10s;
 
 bool is_underfrequency_trip(const TripRecord& trip) {
   return is_frequency_cause(trip.cause) && trip.outcome == TripOutcome::tripped;
@@ -22,7 +21,8 @@ std::vector<UnderfrequencyShed> list_underfrequency_sheds(const History& history
   std::map<TripCause, std::size_t> latest_indices;
   for (const TripRecord& trip : trips) {
     const auto [latest, is_first] = latest_indices.try_emplace(trip.cause);
-    if (is_first || trip.commanded_at - sheds[latest->second].ended_at > max_trip_gap) {
+    if (is_first ||
+        trip.commanded_at - sheds[latest->second].ended_at > AlarmParameters::max_trip_gap) {
       latest->second = sheds.size();
       sheds.push_back({trip.cause, trip.commanded_at});
     }
@@ -34,7 +34,7 @@ std::vector<UnderfrequencyShed> list_underfrequency_sheds(const History& history
   return sheds;
 }
 
-void add_underfrequency_alarm(const ControllerContext& context, TimePoint now,
+void add_underfrequency_alarm(const EstimateContext& context, TimePoint now,
                               std::vector<Alarm>& alarms) {
   const std::vector<Opening> openings = context.estimator.openings.list_openings(now);
   for (const auto& [cause, name] :
@@ -49,9 +49,10 @@ void add_underfrequency_alarm(const ControllerContext& context, TimePoint now,
       }
     }
     if (!feeders.empty()) {
-      add_alarm(alarms, name, "",
-                fmt::format("{:.1f} MW: {}", load_mw, list_first_names(context.model, feeders)),
-                feeders);
+      add_alarm(
+          alarms, name, "",
+          fmt::format("{:.1f} MW: {}", load_mw, list_first_names(context.get_model(), feeders)),
+          feeders);
     }
   }
 }

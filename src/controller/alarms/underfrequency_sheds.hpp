@@ -1,6 +1,6 @@
 #pragma once
 
-#include "controller/context.hpp"
+#include "controller/types/context.hpp"
 
 namespace ras {
 
@@ -18,7 +18,7 @@ struct UnderfrequencyShed {
 std::vector<UnderfrequencyShed> list_underfrequency_sheds(const History& history);
 
 /// underfrequency_shed and frequency_loop_shed, each while a feeder with its cause is still open.
-void add_underfrequency_alarm(const ControllerContext& context, TimePoint now,
+void add_underfrequency_alarm(const EstimateContext& context, TimePoint now,
                               std::vector<Alarm>& alarms);
 
 }  // namespace ras

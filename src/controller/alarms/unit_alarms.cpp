@@ -5,7 +5,7 @@
 
 namespace ras {
 
-void add_tripped_unit_alarm(const ControllerContext& context, std::vector<Alarm>& alarms) {
+void add_tripped_unit_alarm(const EstimateContext& context, std::vector<Alarm>& alarms) {
   std::vector<ElementId> units;
   double output_mw = 0;
   for (const auto& [unit, trip] : context.estimator.openings.list_tripped_units()) {
@@ -14,7 +14,7 @@ void add_tripped_unit_alarm(const ControllerContext& context, std::vector<Alarm>
   }
   if (!units.empty()) {
     add_alarm(alarms, alarm_names::unit_tripped, "",
-              fmt::format("{:.1f} MW: {}", output_mw, list_first_names(context.model, units)),
+              fmt::format("{:.1f} MW: {}", output_mw, list_first_names(context.get_model(), units)),
               units);
   }
 }

@@ -26,7 +26,7 @@ UnitState get_unit_state(const GridModel& model, const ControllerView& view, Uni
   if (!state.is_sheddable || state.is_bay_silent) {
     return UnitState::unreachable;
   }
-  if (!state.is_trusted) {
+  if (!state.is_measured()) {
     return UnitState::unmeasured;
   }
   return state.is_closed && state.mw >= min_unit_output_mw ? UnitState::available

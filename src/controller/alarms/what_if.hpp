@@ -1,7 +1,7 @@
 #pragma once
 
 #include "arming/reporting/explain.hpp"
-#include "controller/controller_view.hpp"
+#include "controller/types/controller_view.hpp"
 
 namespace ras {
 

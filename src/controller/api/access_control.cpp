@@ -2,6 +2,7 @@
 
 #include "admin/accounts/secrets.hpp"
 #include "base/files.hpp"
+#include "controller/api/api_parameters.hpp"
 #include "controller/api/request.hpp"
 
 namespace ras::api {
@@ -101,7 +102,8 @@ std::string AccessControl::log_in(const std::string& user, const std::string& pa
   const auto users = get_users();
   std::erase_if(login_failures_, [&](const auto& entry) { return entry.second.expires_at <= now; });
   LoginFailures& failures =
-      login_failures_.try_emplace(client_address, LoginFailures{0, now + login_window})
+      login_failures_
+          .try_emplace(client_address, LoginFailures{0, now + ApiParameters::login_window})
           .first->second;
   if (failures.count >= max_login_failure_count) {
     throw HttpError(http_status::too_many_requests, "too many failed logins; retry in {} s",
@@ -116,14 +118,15 @@ std::string AccessControl::log_in(const std::string& user, const std::string& pa
     ++failures.count;
     throw HttpError(http_status::unauthorized, "the user name or the password is wrong");
   }
-  return make_cookie(*users, *account,
-                     fmt::format("{}:{}:{}", user, (now + session_life).time_since_epoch().count(),
-                                 generate_secret(16)));
+  return make_cookie(
+      *users, *account,
+      fmt::format("{}:{}:{}", user, (now + ApiParameters::session_life).time_since_epoch().count(),
+                  generate_secret(16)));
 }
 
 std::string AccessControl::issue_ticket(const std::string& session_cookie, TimePoint now) {
   return make_ticket(*get_users(), session_cookie,
-                     std::to_string((now + ticket_life).time_since_epoch().count()));
+                     std::to_string((now + ApiParameters::ticket_life).time_since_epoch().count()));
 }
 
 std::string AccessControl::redeem_ticket(const std::string& ticket, TimePoint now) {
@@ -143,7 +146,7 @@ std::string AccessControl::redeem_ticket(const std::string& ticket, TimePoint no
 void AccessControl::log_out(const std::string& session_cookie, TimePoint now) {
   const std::scoped_lock lock(mutex_);
   std::erase_if(revoked_sessions_, [&](const auto& entry) { return entry.second <= now; });
-  revoked_sessions_.emplace(session_cookie, now + session_life);
+  revoked_sessions_.emplace(session_cookie, now + ApiParameters::session_life);
 }
 
 }  // namespace ras::api

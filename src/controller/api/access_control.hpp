@@ -38,11 +38,8 @@ struct Principal {
 /// Thread-safe. Each function throws HttpError when it refuses.
 class AccessControl {
  public:
-  static constexpr Duration session_life = 12h;
-  static constexpr Duration ticket_life = 5min;
   /// A client address may fail this many logins within login_window.
   static constexpr std::uint32_t max_login_failure_count = 10;
-  static constexpr Duration login_window = 60s;
   /// Logins that wait for a password check must not occupy every connection.
   static constexpr std::uint32_t max_waiting_login_count = 128;
 

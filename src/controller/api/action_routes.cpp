@@ -3,6 +3,7 @@
 
 #include "admin/accounts/secrets.hpp"
 #include "arming/estimation/operating_point.hpp"
+#include "controller/api/api_parameters.hpp"
 #include "controller/api/detection_document.hpp"
 #include "controller/api/json_values.hpp"
 #include "controller/api/pagination.hpp"
@@ -15,9 +16,6 @@ namespace {
 
 constexpr std::size_t max_idempotency_key_length = 100;
 constexpr std::size_t max_named_feeder_count = 1000;
-/// From the arrival of a manual shed or a cancellation until its reply, if it is still in progress.
-constexpr Duration outcome_timeout = 9s;
-constexpr Duration outcome_poll_interval = 50ms;
 
 int get_failure_status(CommandStatus status) {
   switch (status) {
@@ -29,13 +27,6 @@ int get_failure_status(CommandStatus status) {
     default:
       return http_status::unavailable;
   }
-}
-
-std::optional<ZoneId> find_zone_member(const Context& context, const Request& request) {
-  if (!request.has_member("zone")) {
-    return std::nullopt;
-  }
-  return static_cast<ZoneId>(request.get_integer_member("zone", context.grid.zones.size() - 1));
 }
 
 /// A key names one request of one user: with another body, it is another request.
@@ -60,7 +51,7 @@ Json wait_for_outcome(const Context& context, std::uint64_t command_id, Duration
   const BlockingSection blocking;
   Json command = read_command(context, command_id);
   while (command["state"] == "in_progress" && read_monotonic_clock() < deadline) {
-    std::this_thread::sleep_for(outcome_poll_interval);
+    std::this_thread::sleep_for(ApiParameters::outcome_poll_interval);
     command = read_command(context, command_id);
   }
   return command;
@@ -101,22 +92,9 @@ std::map<FeederId, OpeningId> read_confirmed_openings(const Context& context,
   return openings;
 }
 
-std::vector<FeederId> read_feeder_set(const Context& context, const Request& request,
-                                      const std::string& name, std::size_t max_count) {
-  std::set<FeederId> feeders;
-  for (const Json& item : read_feeder_array(request, name, max_count)) {
-    feeders.insert(read_feeder(context, item, "an element of " + name));
-  }
-  return {feeders.begin(), feeders.end()};
-}
-
 ShedManually read_manual_shed(const Context& context, const Request& request) {
-  const Json& load_mw = request.get_member("load_mw");
-  if (!load_mw.is_number() || load_mw.get<double>() <= 0) {
-    throw InputError("load_mw is {:.40}, but must be a positive number", load_mw.dump());
-  }
   const Json is_relief = request.body.value("is_relief", Json(false));
-  ShedManually shed{load_mw, find_zone_member(context, request),
+  ShedManually shed{get_load_member(request), find_zone_member(context, request),
                     read_feeder_set(context, request, "feeders", context.grid.feeders.size()),
                     is_relief == true};
   if (!is_relief.is_boolean() || (shed.is_relief && shed.feeders.empty())) {
@@ -161,6 +139,30 @@ std::string describe_outdated_opening(const Context& context, const Request& req
 }
 
 }  // namespace
+
+std::optional<ZoneId> find_zone_member(const Context& context, const Request& request) {
+  if (!request.has_member("zone")) {
+    return std::nullopt;
+  }
+  return static_cast<ZoneId>(request.get_integer_member("zone", context.grid.zones.size() - 1));
+}
+
+std::vector<FeederId> read_feeder_set(const Context& context, const Request& request,
+                                      const std::string& name, std::size_t max_count) {
+  std::set<FeederId> feeders;
+  for (const Json& item : read_feeder_array(request, name, max_count)) {
+    feeders.insert(read_feeder(context, item, "an element of " + name));
+  }
+  return {feeders.begin(), feeders.end()};
+}
+
+double get_load_member(const Request& request) {
+  const Json& load_mw = request.get_member("load_mw");
+  if (!load_mw.is_number() || load_mw.get<double>() <= 0) {
+    throw InputError("load_mw is {:.40}, but must be a positive number", load_mw.dump());
+  }
+  return load_mw;
+}
 
 CommandResult execute_command(Context& context, const Request& request, OperatorCommand command,
                               const std::string& rejection) {
@@ -239,7 +241,7 @@ Reply preview_manual_shed(Context& context, const Request& request) {
 
 Reply shed_manually(Context& context, const Request& request) {
   request.check_members({"load_mw", "zone", "feeders", "is_relief", "comment"});
-  const Duration deadline = read_monotonic_clock() + outcome_timeout;
+  const Duration deadline = read_monotonic_clock() + ApiParameters::outcome_timeout;
   const CommandResult result =
       execute_command(context, request, read_manual_shed(context, request));
   Json command = wait_for_outcome(context, result.command_id, deadline);
@@ -257,17 +259,20 @@ Reply shed_manually(Context& context, const Request& request) {
 }
 
 Reply restore_feeders(Context& context, const Request& request) {
-  request.check_members(
-      {"zone", "expected_shed_revision", "confirmed_openings", "forced_feeders", "comment"});
-  RestoreFeeders restoration{.zone = find_zone_member(context, request),
-                             .confirmed_openings = read_confirmed_openings(context, request),
-                             .forced_feeders = read_feeder_set(context, request, "forced_feeders",
-                                                               max_named_feeder_count)};
+  request.check_members({"zone", "expected_shed_revision", "feeders", "confirmed_openings",
+                         "forced_feeders", "comment"});
+  RestoreFeeders restoration{
+      .zone = find_zone_member(context, request),
+      .confirmed_openings = read_confirmed_openings(context, request),
+      .forced_feeders = read_feeder_set(context, request, "forced_feeders", max_named_feeder_count),
+      .selected_feeders =
+          read_feeder_set(context, request, "feeders", context.grid.feeders.size())};
   if (request.has_member("expected_shed_revision")) {
     restoration.expected_shed_revision = request.get_integer_member("expected_shed_revision");
   }
   if (restoration.zone && restoration.has_named_feeders()) {
-    throw InputError("zone cannot be combined with confirmed_openings or forced_feeders");
+    throw InputError(
+        "zone cannot be combined with confirmed_openings or forced_feeders, or with feeders");
   }
   const CommandResult result = execute_command(
       context, request, restoration, describe_outdated_opening(context, request, restoration));
@@ -277,7 +282,7 @@ Reply restore_feeders(Context& context, const Request& request) {
 Reply cancel_command(Context& context, const Request& request) {
   request.check_members({"command_id", "comment"});
   const std::uint64_t command_id = request.get_integer_member("command_id");
-  const Duration deadline = read_monotonic_clock() + outcome_timeout;
+  const Duration deadline = read_monotonic_clock() + ApiParameters::outcome_timeout;
   execute_command(context, request, CancelCommand{command_id});
   const Json command = wait_for_outcome(context, command_id, deadline);
   Reply reply(Json{{"command", command}});

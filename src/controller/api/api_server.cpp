@@ -4,6 +4,7 @@
 
 #include "admin/accounts/secrets.hpp"
 #include "base/scheduling.hpp"
+#include "controller/api/api_parameters.hpp"
 #include "controller/api/event_stream.hpp"
 #include "controller/api/http_request.hpp"
 #include "controller/api/read_consistency.hpp"
@@ -25,11 +26,6 @@ class ApiServer::Dispatcher {
  private:
   /// For any body but a grid model.
   static constexpr std::size_t max_command_size = 1 << 20;
-  /// How often a stream's thread checks whether the server is stopping.
-  static constexpr Duration stream_poll_period = 200ms;
-  /// A read is refused once it has waited this long among more than so many others. A refusal
-  /// without that wait would let a client that retries at once keep the connections' quota busy.
-  static constexpr Duration max_read_wait = 250ms;
   static constexpr int max_waiting_read_count = 32;
 
   /// Whether the read tells an operator that a command is needed, or is part of giving one.
@@ -41,7 +37,8 @@ class ApiServer::Dispatcher {
   void admit_read(const Route& route, httplib::Response& response) {
     if (is_essential_read(route)) {
       read_quota_.acquire_core();
-    } else if (!read_quota_.try_acquire_core(max_read_wait, max_waiting_read_count)) {
+    } else if (!read_quota_.try_acquire_core(ApiParameters::max_read_wait,
+                                             max_waiting_read_count)) {
       response.set_header("Retry-After", "1");
       throw HttpError(http_status::unavailable,
                       "over {} reads are waiting; retry later, or use another controller",
@@ -204,7 +201,7 @@ class ApiServer::Dispatcher {
   Reply log_in(const httplib::Request& http) {
     const std::string cookie = open_session(http);
     Reply reply(convert_session({{}, cookie}));
-    reply.headers["Set-Cookie"] = format_session_cookie(cookie, AccessControl::session_life);
+    reply.headers["Set-Cookie"] = format_session_cookie(cookie, ApiParameters::session_life);
     return reply;
   }
 
@@ -242,7 +239,7 @@ class ApiServer::Dispatcher {
         request_realtime_priority(report_stream_priority);
       }
       try {
-        const std::string text = stream->read_text(stream_poll_period);
+        const std::string text = stream->read_text(ApiParameters::stream_poll_period);
         if (!text.empty() && !sink.write(text.data(), text.size())) {
           return false;
         }

@@ -52,6 +52,10 @@ std::string format_archive(const ExpiredRecords& records, const History& history
   for (const StoredOpening& opening : records.uncommanded_openings) {
     add_line("opening", convert_uncommanded_opening(history, opening));
   }
+  for (const auto& [actuator, time] : records.closings) {
+    add_line("closing",
+             {{to_string(actuator.kind), actuator.index}, {"closed_at_us", to_microseconds(time)}});
+  }
   for (const auto& action : records.actions) {
     add_line("action", convert_action(*action));
   }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "controller/api/json_values.hpp"
-#include "controller/controller_view.hpp"
+#include "controller/types/controller_view.hpp"
 #include "grid/grid_model.hpp"
 
 namespace ras::api {

@@ -69,6 +69,15 @@ double sum_tripped_mw(const EventSummary& event, std::span<const TargetTimeline>
   return event.record.id.is_test ? 0 : round_mw(std::max(tripped_mw, confirmed_mw));
 }
 
+double sum_blocked_mw(const EventSummary& event, std::span<const TargetTimeline> targets) {
+  double blocked_mw = 0;
+  for (const TargetTimeline& target : targets) {
+    blocked_mw +=
+        target.trip && target.status == TargetStatus::blocked ? target.trip->trip.load_mw : 0;
+  }
+  return event.record.id.is_test ? 0 : round_mw(blocked_mw);
+}
+
 struct SequenceRow {
   std::optional<TimePoint> time;
   const EventSummary* event = nullptr;
@@ -172,6 +181,9 @@ Json convert_event_totals(const History& history, const EventSummary& event) {
        {"entry_unit_mw",
         event.is_acknowledged ? Json(round_mw(sum_outputs_mw(event.entry.units))) : Json()},
        {"tripped_unit_mw", sum_tripped_mw(event, event.unit_targets, event.confirmed_unit_mw)},
+       {"is_monitor_only", event.is_monitor_only},
+       {"blocked_mw", sum_blocked_mw(event, event.targets)},
+       {"blocked_unit_mw", sum_blocked_mw(event, event.unit_targets)},
        {"withheld_mw", round_mw(event.entry.withheld_mw)},
        {"deferred_mw", round_mw(event.deferred_mw)},
        {"added_entry_mw", event.is_acknowledged ? Json(round_mw(event.added_entry_mw)) : Json()},
@@ -228,6 +240,11 @@ Json convert_episode(const EpisodeSummary& episode) {
   document["entry_mw"] = round_mw(episode.carried_mw + episode.prefix_entries.back().load_mw);
   document["tripped_feeders"] = episode.tripped_feeders;
   document["tripped_mw"] = round_mw(episode.tripped_mw);
+  document["is_monitor_only"] = episode.is_monitor_only;
+  document["blocked_feeders"] = episode.blocked_feeders;
+  document["blocked_mw"] = round_mw(episode.blocked_mw);
+  document["blocked_units"] = list_unit_ids(episode.blocked_units);
+  document["blocked_unit_mw"] = round_mw(sum_outputs_mw(episode.blocked_units));
   document["mixed_feeders"] = document["mixed_units"] = Json::array();
   for (const ActuatorId actuator : episode.mixed_actuators) {
     document[actuator.is_unit() ? "mixed_units" : "mixed_feeders"].push_back(actuator.index);
@@ -294,8 +311,10 @@ std::string format_sequence_of_events(const History& history,
   }
   std::vector<TargetTimeline> accompanying;
   if (const auto episode = history.find_episode(events.front().record.id); !episode.empty()) {
-    for (const TripRecord& trip : list_accompanying_trips(history, episode)) {
-      accompanying.push_back({trip.actuator, TargetStatus::tripped, false, StoredTrip{trip}});
+    for (const TripOutcome outcome : {TripOutcome::tripped, TripOutcome::blocked}) {
+      for (const TripRecord& trip : list_accompanying_trips(history, episode, outcome)) {
+        accompanying.push_back({trip.actuator, to_status(outcome), false, StoredTrip{trip}});
+      }
     }
   }
   const EventSummary& first_event = *std::ranges::min_element(

@@ -2,14 +2,11 @@
 
 #include <charconv>
 
+#include "controller/api/api_parameters.hpp"
 #include "controller/api/json_values.hpp"
 
 namespace ras::api {
 namespace {
-
-/// A client that comes from another stream may have been away during an event, whose reports are
-/// sent only once.
-constexpr Duration replay_duration = 10s;
 
 struct FormattedEvent {
   std::string_view type;
@@ -96,7 +93,7 @@ EventStream::EventStream(const Context& context, const std::string& last_event_i
     sequence_ = *sequence;
   } else if (!last_event_id.empty()) {
     is_reset_due_ = true;
-    sequence_ = feed_.find_sequence_before(replay_duration);
+    sequence_ = feed_.find_sequence_before(ApiParameters::replay_duration);
   }
 }
 
@@ -125,7 +122,7 @@ std::string EventStream::read_text(Duration timeout) {
     append_event(event.type, event.data, text);
   }
   if (const Duration now = read_monotonic_clock(); now >= next_status_time_) {
-    next_status_time_ = now + status_period;
+    next_status_time_ = now + ApiParameters::status_period;
     append_event("status",
                  serialize_json(make_status_document(context_, *context_.service.get_view())),
                  text);

@@ -9,8 +9,6 @@ namespace ras::api {
 /// event. The feed holds nothing for a client, so a stalled one delays no other.
 class EventStream {
  public:
-  static constexpr Duration status_period = 1s;
-
   /// Starts at the present if last_event_id is empty.
   EventStream(const Context& context, const std::string& last_event_id);
 

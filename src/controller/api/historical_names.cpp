@@ -36,6 +36,16 @@ NameSources find_name_sources(const History& history, ElementId element, TimePoi
 
 }  // namespace
 
+const GridModel& get_model_at(const History& history, ElementId element, TimePoint time) {
+  const GridModel* grid = history.models.front()->grid.get();
+  for (const ModelPointer& model : history.models) {
+    if (model->attribution.time <= time || element.index >= count_elements(*grid, element.kind)) {
+      grid = model->grid.get();
+    }
+  }
+  return *grid;
+}
+
 FeederNames get_feeder_names(const History& history, FeederId feeder, TimePoint time) {
   const NameSources sources = find_name_sources(history, {ElementKind::feeder, feeder}, time);
   for (const auto& model : sources.expired_models) {
@@ -51,15 +61,10 @@ ActuatorNames get_actuator_names(const History& history, ActuatorId actuator, Ti
     const FeederNames names = get_feeder_names(history, actuator.get_feeder(), time);
     return {names.feeder, names.substation, names.zone};
   }
-  const GridModel* grid = history.models.front()->grid.get();
-  for (const ModelPointer& model : history.models) {
-    if (model->attribution.time <= time || actuator.index >= grid->generators.size()) {
-      grid = model->grid.get();
-    }
-  }
-  const Substation& substation = grid->substations[get_actuator_substation(*grid, actuator)];
-  return {get_element_name(*grid, to_actuator_element(actuator)), substation.name,
-          grid->zones[substation.zone].name};
+  const GridModel& grid = get_model_at(history, to_actuator_element(actuator), time);
+  const Substation& substation = grid.substations[get_actuator_substation(grid, actuator)];
+  return {get_element_name(grid, to_actuator_element(actuator)), substation.name,
+          grid.zones[substation.zone].name};
 }
 
 std::string get_contingency_name(const History& history, ContingencyId contingency,

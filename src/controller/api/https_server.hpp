@@ -7,7 +7,7 @@
 
 #include <thread>
 
-#include "admin/config/controller_config.hpp"
+#include "config/controller_config.hpp"
 #include "controller/api/cpu_quota.hpp"
 #include "controller/api/tls_connection.hpp"
 #include "controller/api/tls_identity.hpp"

@@ -80,7 +80,7 @@ Json convert_trip(const StoredTrip& stored) {
       {"event_id", trip.event ? Json(to_string(*trip.event)) : Json()},
       {"version", trip.version},
       {"cause", to_string(trip.cause)},
-      {"outcome", trip.outcome == TripOutcome::tripped ? "tripped" : "breaker_failed"},
+      {"outcome", trip_outcome_names.at(static_cast<std::size_t>(trip.outcome))},
       {"commanded_at_us", to_microseconds(trip.commanded_at)},
       {trip.actuator.is_unit() ? "output_mw" : "load_mw", round_mw(trip.load_mw)},
       {"earlier_position", get_position_name(trip.earlier_position)},

@@ -26,13 +26,13 @@ Json convert_unit_targets(const History& history, const TripOrder& order) {
   const auto trips = collect_unit_trips(history.find_episode(order.unit_order->event.id));
   for (const auto& [unit, planned_mw] : order.unit_order->units) {
     const auto trip = trips.find(unit);
-    targets.push_back(
-        {{"unit", unit},
-         {"unit_name", get_actuator_names(history, unit, order.issued_at).actuator},
-         {"planned_mw", round_mw(planned_mw)},
-         {"status", trip == trips.end()                                 ? "unconfirmed"
-                    : trip->second.trip.outcome == TripOutcome::tripped ? "tripped"
-                                                                        : "breaker_failed"}});
+    targets.push_back({{"unit", unit},
+                       {"unit_name", get_actuator_names(history, unit, order.issued_at).actuator},
+                       {"planned_mw", round_mw(planned_mw)},
+                       {"status", trip == trips.end()
+                                      ? "unconfirmed"
+                                      : trip_outcome_names.at(
+                                            static_cast<std::size_t>(trip->second.trip.outcome))}});
   }
   return targets;
 }
@@ -46,11 +46,12 @@ Json convert_loop_action(const GridModel& grid, const History& history, const Lo
     const auto trip = trips.find(feeder);
     const bool is_tripped = trip != trips.end() && trip->second.outcome == TripOutcome::tripped;
     tripped_mw += is_tripped ? trip->second.load_mw : 0;
-    targets.push_back({{"feeder", feeder},
-                       {"feeder_name", get_feeder_names(history, feeder, order.issued_at).feeder},
-                       {"status", is_tripped            ? "tripped"
-                                  : trip != trips.end() ? "breaker_failed"
-                                                        : "unconfirmed"}});
+    targets.push_back(
+        {{"feeder", feeder},
+         {"feeder_name", get_feeder_names(history, feeder, order.issued_at).feeder},
+         {"status", trip != trips.end()
+                        ? trip_outcome_names.at(static_cast<std::size_t>(trip->second.outcome))
+                        : "unconfirmed"}});
   }
   return {
       {"action_id", action.id},

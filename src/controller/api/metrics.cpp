@@ -5,6 +5,7 @@
 
 #include "base/time_units.hpp"
 #include "controller/alarms/armed_load.hpp"
+#include "controller/alarms/switch_status.hpp"
 #include "controller/api/event_report.hpp"
 #include "controller/api/json_values.hpp"
 #include "controller/api/routes.hpp"
@@ -108,8 +109,8 @@ void add_table_metrics(Context& context, const ControllerView& view, MetricList&
   if (view.status.is_field_unknown) {
     return;
   }
-  if (const ImportLimit limit =
-          assess_import_limit(*table->grid, *view.field, details, matrix.rows);
+  if (const ImportLimit limit = assess_import_limit(*table->grid, *view.field, details, matrix.rows,
+                                                    view.history->is_monitor_only());
       !limit.is_unknown()) {
     metrics.add_metric("safe_import_limit_megawatts",
                        "The highest import at which the base case and every single are secure.",
@@ -155,8 +156,10 @@ void add_event_metrics(const ControllerView& view, MetricList& metrics) {
   for (const EventPointer& member : view.history->find_episode((*latest)->record.id)) {
     const EventSummary event = summarize_event(view, member->record.id).value();
     for (const auto* const targets : {&event.targets, &event.unit_targets}) {
-      untripped_count += targets->size() - std::ranges::count(*targets, TargetStatus::tripped,
-                                                              &TargetTimeline::status);
+      untripped_count += std::ranges::count_if(*targets, [&](const TargetTimeline& target) {
+        return target.status <
+               (event.is_monitor_only ? TargetStatus::blocked : TargetStatus::tripped);
+      });
     }
     latency = std::max(latency, find_event_latency(event));
   }
@@ -181,6 +184,11 @@ Reply get_metrics(Context& context, const Request& request) {
   if (view.status.consensus.is_caught_up) {
     metrics.add_metric("settings_revision", "The latest committed revision of the settings.",
                        view.history->settings.back()->revision);
+    metrics.add_metric("monitor_only", "1 while the switch blocks every output.",
+                       view.history->is_monitor_only() ? 1 : 0);
+    metrics.add_metric("monitor_only_unconfirmed_substations",
+                       "Substations that have not confirmed the position of that switch.",
+                       list_unconfirmed_substations(*view.history, *view.field).size());
     add_table_metrics(context, view, metrics);
     add_event_metrics(view, metrics);
   }

@@ -3,17 +3,12 @@
 #include <bit>
 #include <thread>
 
+#include "controller/api/api_parameters.hpp"
 #include "controller/api/cpu_quota.hpp"
 #include "controller/estimation/estimator_parameters.hpp"
 
 namespace ras::api {
 namespace {
-
-/// Long enough for an election.
-constexpr Duration read_timeout = 2s;
-/// For a read that is answered in any case: a round trip, and repeats of lost datagrams.
-constexpr Duration stale_read_timeout = 700ms;
-constexpr Duration field_poll_interval = 50ms;
 
 /// The leader decides a command, so only those that start from the settings or the model need a
 /// current view.
@@ -45,8 +40,8 @@ void wait_for_field(const Context& context) {
   const BlockingSection blocking;
   for (Duration elapsed{}; elapsed <= EstimatorParameters::heartbeat_timeout &&
                            context.service.get_view()->status.is_field_unknown;
-       elapsed += field_poll_interval) {
-    std::this_thread::sleep_for(field_poll_interval);
+       elapsed += ApiParameters::field_poll_interval) {
+    std::this_thread::sleep_for(ApiParameters::field_poll_interval);
   }
 }
 
@@ -71,8 +66,8 @@ std::shared_ptr<const ControllerView> read_view(Context& context, const Route& r
   if (!lacks_field() && !view->status.is_commit_blocked &&
       (view->status.is_current() || (hears_majority && !allows_stale))) {
     const BlockingSection blocking;
-    if (context.service.confirm_view(
-            timing::scale_to_network(allows_stale ? stale_read_timeout : read_timeout))) {
+    if (context.service.confirm_view(timing::scale_to_network(
+            allows_stale ? ApiParameters::stale_read_timeout : ApiParameters::read_timeout))) {
       return context.service.get_view();
     }
   }

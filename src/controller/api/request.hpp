@@ -7,7 +7,7 @@
 
 #include "admin/client/http_status.hpp"
 #include "base/errors.hpp"
-#include "controller/controller_view.hpp"
+#include "controller/types/controller_view.hpp"
 
 namespace ras::api {
 

@@ -5,7 +5,7 @@
 #include <span>
 
 #include "admin/accounts/users_file.hpp"
-#include "admin/config/controller_config.hpp"
+#include "config/controller_config.hpp"
 #include "controller/api/cpu_quota.hpp"
 #include "controller/api/request.hpp"
 #include "controller/api/table_cache.hpp"
@@ -28,6 +28,7 @@ struct Context {
   TableCache tables;
   LazyValue<std::string> grid_document;
   LazyValue<std::string> grid_file;
+  LazyValue<std::string> map_document;
   /// Held during a preview, so that previews never take more than one core from the controller.
   std::mutex preview_mutex;
 };
@@ -49,6 +50,12 @@ Reply get_status(Context& context, const Request& request);
 Reply get_grid(Context& context, const Request& request);
 Reply get_grid_file(Context& context, const Request& request);
 Reply get_health(Context& context, const Request& request);
+
+// measurement_routes.cpp
+/// Null unless the controller has a current measurement.
+Json convert_live_frequency(const ControllerView& view);
+Reply get_grid_map(Context& context, const Request& request);
+Reply get_measurements(Context& context, const Request& request);
 
 // alarm_routes.cpp
 Json convert_alarm(const GridModel& grid, const Alarm& alarm);
@@ -91,6 +98,11 @@ Reply get_settings_revision(Context& context, const Request& request);
 Reply preview_settings(Context& context, const Request& request);
 
 // action_routes.cpp
+/// These three throw InputError. A missing array gives no feeders, and an empty one is refused.
+std::optional<ZoneId> find_zone_member(const Context& context, const Request& request);
+std::vector<FeederId> read_feeder_set(const Context& context, const Request& request,
+                                      const std::string& name, std::size_t max_count);
+double get_load_member(const Request& request);
 /// Returns the result of a command once it is committed. Throws HttpError otherwise. With a
 /// rejection, the command is refused with that message, unless an earlier copy was committed.
 CommandResult execute_command(Context& context, const Request& request, OperatorCommand command,
@@ -103,6 +115,13 @@ Reply preview_manual_shed(Context& context, const Request& request);
 Reply restore_feeders(Context& context, const Request& request);
 Reply cancel_command(Context& context, const Request& request);
 Reply override_recovery(Context& context, const Request& request);
+
+// monitor_only_routes.cpp
+Reply get_monitor_only(Context& context, const Request& request);
+Reply set_monitor_only(Context& context, const Request& request);
+// restoration_routes.cpp
+Reply list_shed_feeders(Context& context, const Request& request);
+Reply preview_restoration(Context& context, const Request& request);
 
 // upgrade_routes.cpp
 Reply get_upgrade(Context& context, const Request& request);
@@ -118,6 +137,11 @@ Reply list_underfrequency_records(Context& context, const Request& request);
 Reply list_uncommanded_openings(Context& context, const Request& request);
 Reply list_trips(Context& context, const Request& request);
 Reply list_unit_trips(Context& context, const Request& request);
+
+// incident_routes.cpp
+Reply list_incident_totals(Context& context, const Request& request);
+Reply get_incident(Context& context, const Request& request);
+Reply get_incident_comtrade(Context& context, const Request& request);
 
 // metrics.cpp
 Reply get_metrics(Context& context, const Request& request);

@@ -1,13 +1,16 @@
 #include "controller/api/settings_difference.hpp"
 
+#include "arming/ac/ac_check.hpp"
+#include "arming/calculation/compute_table.hpp"
+#include "arming/estimation/model_conversion.hpp"
 #include "arming/import_limit/import_search.hpp"
-#include "arming/model_conversion.hpp"
 #include "arming/reporting/arming_matrix.hpp"
 #include "arming/reporting/table_json.hpp"
 #include "controller/alarms/armed_load.hpp"
 #include "controller/alarms/protection_state.hpp"
+#include "controller/api/api_parameters.hpp"
 #include "controller/api/json_values.hpp"
-#include "controller/tables/table_scheduler.hpp"
+#include "controller/tables/table_calculator.hpp"
 
 namespace ras::api {
 namespace {
@@ -103,8 +106,7 @@ Json compare_single_entries(const GridModel& grid, const ComputedTable& before,
 ImportLimit preview_import_limit(const GridModel& grid, const GridSnapshot& snapshot,
                                  const Settings& settings, const StoredTable& local_default,
                                  const TablePointer& newest) {
-  constexpr Duration search_timeout = 2s;
-  const Duration deadline = read_monotonic_clock() + search_timeout;
+  const Duration deadline = read_monotonic_clock() + ApiParameters::preview_search_timeout;
   const ComputedTable credited = decode_stored_table(local_default);
   ImportSearch search(grid, snapshot, settings, {.default_table = &credited},
                       newest ? decode_stored_details(*newest).import_limit.limit_mw : 0);
@@ -112,6 +114,23 @@ ImportLimit preview_import_limit(const GridModel& grid, const GridSnapshot& snap
     search.run_probe();
   }
   return search.get_limit();
+}
+
+/// The newest table shows only the units that the register in force has made the best, so this
+/// searches for them again. It takes the limits of the AC check, but none of its corrections.
+ComputedTable search_single_entries(const GridModel& grid, const GridSnapshot& snapshot,
+                                    const Settings& settings, const StoredTable& local_default) {
+  const ComputedTable credited = decode_stored_table(local_default);
+  const AcCorrections corrections = compute_unit_search_limits(grid, snapshot);
+  // A national grid then stays well within the read timeout of a client.
+  constexpr std::size_t thread_count = 4;
+  ComputeOptions options{.default_table = &credited,
+                         .thread_count = thread_count,
+                         .includes_combinations = false,
+                         .ac_corrections = &corrections};
+  const UnitCandidates candidates = search_unit_candidates(grid, snapshot, settings, options);
+  options.unit_candidates = &candidates;
+  return compute_table(grid, snapshot, settings, options);
 }
 
 }  // namespace
@@ -162,11 +181,19 @@ Json preview_entries(Context& context, const ControllerView& view,
   GridSnapshot snapshot = *view.grid_snapshot;
   TablePointer local_default = history.default_table;
   TablePointer newest = history.find_newest_table();
+  const Settings& old_settings = history.settings.back()->settings;
+  const bool changes_units = grid->trippable_units != context.grid.trippable_units ||
+                             grid->max_generation_trip_mw != context.grid.max_generation_trip_mw ||
+                             settings.inhibited_units != old_settings.inhibited_units;
+  const auto compute_entries = [&](const GridModel& model, const Settings& previewed) {
+    return changes_units
+               ? search_single_entries(model, snapshot, previewed, *local_default)
+               : compute_single_entries(model, snapshot, previewed, *local_default, newest);
+  };
   // The active table is no baseline: it has an older snapshot, and keeps earlier choices.
-  ComputedTable before = compute_single_entries(
-      context.grid, snapshot, history.settings.back()->settings, *local_default, newest);
-  before.details.import_limit = preview_import_limit(
-      context.grid, snapshot, history.settings.back()->settings, *local_default, newest);
+  ComputedTable before = compute_entries(context.grid, old_settings);
+  before.details.import_limit =
+      preview_import_limit(context.grid, snapshot, old_settings, *local_default, newest);
   const auto inactive = list_inactive_contingencies(context.grid, before, *view.field);
   if (grid != context.model->grid) {
     extend_table(*grid, before);
@@ -174,7 +201,7 @@ Json preview_entries(Context& context, const ControllerView& view,
     local_default = bind_table_to_model(*local_default, grid);
     newest = newest ? bind_table_to_model(*newest, grid) : nullptr;
   }
-  ComputedTable after = compute_single_entries(*grid, snapshot, settings, *local_default, newest);
+  ComputedTable after = compute_entries(*grid, settings);
   after.details.import_limit =
       preview_import_limit(*grid, snapshot, settings, *local_default, newest);
   return compare_single_entries(*grid, before, after, inactive);

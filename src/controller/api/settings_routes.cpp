@@ -1,4 +1,4 @@
-#include "arming/exemptions.hpp"
+#include "arming/types/exemptions.hpp"
 #include "controller/api/json_values.hpp"
 #include "controller/api/pagination.hpp"
 #include "controller/api/routes.hpp"

@@ -1,4 +1,5 @@
 #include "controller/alarms/alarm_severity.hpp"
+#include "controller/alarms/switch_status.hpp"
 #include "controller/api/detection_document.hpp"
 #include "controller/api/json_values.hpp"
 #include "controller/api/routes.hpp"
@@ -129,37 +130,45 @@ Json make_status_document(const Context& context, const ControllerView& view) {
   const auto count_states = [&](const std::vector<NodeHealth>& nodes) {
     return convert_counts(node_state_names, count_node_states(nodes, get_active_version(view)));
   };
-  return {{"controller", status.controller},
-          {"software_version", RAS_VERSION},
-          {"time_us", to_microseconds(status.time)},
-          {"role", role_names.at(static_cast<std::size_t>(consensus.role))},
-          {"term", consensus.term},
-          {"leader", convert_optional(consensus.leader)},
-          {"commit_index", consensus.commit_index},
-          {"is_caught_up", status.is_current()},
-          {"is_armed", status.is_armed},
-          {"is_episode_open", status.is_episode_open},
-          {"controllers", list_controllers(context, consensus)},
-          {"active_table", table ? convert_version(*table) : Json()},
-          {"settings_revision",
-           consensus.is_caught_up ? Json(view.history->settings.back()->revision) : Json()},
-          {"model_revision", view.history->models.back()->revision},
-          {"format_level",
-           consensus.is_caught_up ? Json(to_number(view.history->format_level)) : Json()},
-          {"pending_step", pending_step_names.at(static_cast<std::size_t>(status.pending_step))},
-          {"substations", count_states(view.field->substations)},
-          {"detectors", count_states(view.field->detectors)},
-          {"alarm_count", view.alarms->size()},
-          {"critical_alarm_count",
-           std::ranges::count(*view.alarms, AlarmSeverity::critical, get_alarm_severity)},
-          {"unacknowledged_alarm_count",
-           std::ranges::count_if(*view.alarms, &Alarm::needs_acknowledgement)},
-          {"shed_feeder_count", view.shed_feeders->size()},
-          {"tripped_unit_count", view.tripped_units.size()},
-          {"telemetry_received_per_s", std::round(status.telemetry_received_per_s)},
-          {"table_computation_ms", to_milliseconds(status.table_computation_time)},
-          {"key_epochs", status.key_epochs},
-          {"drop_counts", convert_counts(drop_cause_names, status.drop_counts)}};
+  return {
+      {"controller", status.controller},
+      {"software_version", RAS_VERSION},
+      {"time_us", to_microseconds(status.time)},
+      {"role", role_names.at(static_cast<std::size_t>(consensus.role))},
+      {"term", consensus.term},
+      {"leader", convert_optional(consensus.leader)},
+      {"commit_index", consensus.commit_index},
+      {"is_caught_up", status.is_current()},
+      {"is_armed", status.is_armed},
+      {"is_monitor_only", consensus.is_caught_up ? Json(view.history->is_monitor_only()) : Json()},
+      {"monitor_only_unconfirmed_count",
+       consensus.is_caught_up
+           ? Json(list_unconfirmed_substations(*view.history, *view.field).size())
+           : Json()},
+      {"is_episode_open", status.is_episode_open},
+      {"controllers", list_controllers(context, consensus)},
+      {"active_table", table ? convert_version(*table) : Json()},
+      {"settings_revision",
+       consensus.is_caught_up ? Json(view.history->settings.back()->revision) : Json()},
+      {"model_revision", view.history->models.back()->revision},
+      {"format_level",
+       consensus.is_caught_up ? Json(to_number(view.history->format_level)) : Json()},
+      {"pending_step", pending_step_names.at(static_cast<std::size_t>(status.pending_step))},
+      {"substations", count_states(view.field->substations)},
+      {"detectors", count_states(view.field->detectors)},
+      {"alarm_count", view.alarms->size()},
+      {"critical_alarm_count",
+       std::ranges::count(*view.alarms, AlarmSeverity::critical, get_alarm_severity)},
+      {"unacknowledged_alarm_count",
+       std::ranges::count_if(*view.alarms, &Alarm::needs_acknowledgement)},
+      {"frequency_hz", convert_live_frequency(view)},
+      {"nominal_hz", context.grid.frequency.nominal_hz},
+      {"shed_feeder_count", view.shed_feeders->size()},
+      {"tripped_unit_count", view.tripped_units.size()},
+      {"telemetry_received_per_s", std::round(status.telemetry_received_per_s)},
+      {"table_computation_ms", to_milliseconds(status.table_computation_time)},
+      {"key_epochs", status.key_epochs},
+      {"drop_counts", convert_counts(drop_cause_names, status.drop_counts)}};
 }
 
 Reply get_status(Context& context, const Request& request) {

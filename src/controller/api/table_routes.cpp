@@ -1,6 +1,7 @@
 #include <ranges>
 
 #include "arming/reporting/table_json.hpp"
+#include "arming/types/underfrequency_plan.hpp"
 #include "base/time_units.hpp"
 #include "controller/alarms/armed_load.hpp"
 #include "controller/alarms/what_if.hpp"
@@ -89,6 +90,49 @@ double sum_unit_outputs_mw(const TableDetails& details, const UnitSet& units) {
   return output_mw;
 }
 
+/// The under-frequency plan, at the loads of one table.
+class PlanLoads {
+ public:
+  PlanLoads(const GridModel& grid, const TableDetails& details, const Settings& settings)
+      : feeder_mw_(grid.feeders.size()) {
+    const std::vector<double>& stages_hz = grid.frequency.underfrequency_stages_hz;
+    const std::vector<FeederId> reserved_feeders = list_reserved_feeders(grid, settings);
+    std::vector<std::pair<double, double>> stages_mw(stages_hz.size());
+    for (FeederId feeder = 0; feeder < grid.feeders.size(); ++feeder) {
+      if (is_in_underfrequency_plan(grid, settings, feeder)) {
+        const double load_mw = feeder_mw_[feeder] =
+            std::max(0.0, get_total_mw(details, {&feeder, 1}));
+        auto& [stage_mw, reserved_mw] =
+            stages_mw[grid.feeders[feeder].underfrequency_stage.value()];
+        stage_mw += load_mw;
+        reserved_mw += std::ranges::binary_search(reserved_feeders, feeder) ? load_mw : 0;
+        total_mw_ += load_mw;
+      }
+    }
+    for (std::size_t stage = 0; stage < stages_hz.size(); ++stage) {
+      stages_.push_back({{"frequency_hz", stages_hz[stage]},
+                         {"load_mw", round_mw(stages_mw[stage].first)},
+                         {"reserved_mw", round_mw(stages_mw[stage].second)}});
+    }
+  }
+
+  const Json& get_stages() const { return stages_; }
+  void add_entry_share(std::span<const FeederId> feeders, Json& row) const {
+    double load_mw = 0;
+    for (const FeederId feeder : feeders) {
+      load_mw += feeder_mw_[feeder];
+    }
+    row["underfrequency_mw"] = round_mw(load_mw);
+    row["underfrequency_percent"] = total_mw_ > 0 ? std::round(1000 * load_mw / total_mw_) / 10 : 0;
+  }
+
+ private:
+  /// 0 for a feeder that is not in the plan.
+  std::vector<double> feeder_mw_;
+  double total_mw_ = 0;
+  Json stages_ = Json::array();
+};
+
 /// Adds what the rows of contingencies and of groups have beyond their entry's amounts.
 Json complete_row(Json row, const GridModel& grid, const ContingencyDetails& entry,
                   const std::vector<double>& zone_mw) {
@@ -106,7 +150,7 @@ void add_protection(const Protection& protection, Json& row) {
 /// Groups have no stable IDs, so only the table's own model has their names.
 Json convert_groups(const GridModel& grid, const ComputedTable& computed,
                     std::span<const Protection> protections, const ArmedLoad& armed,
-                    const FieldHealth* field, bool is_own_model) {
+                    const PlanLoads& plan, const FieldHealth* field, bool is_own_model) {
   Json rows = Json::array();
   for (const auto& [members, entry] : computed.details.groups) {
     std::vector<double> zone_mw(grid.zones.size());
@@ -120,6 +164,7 @@ Json convert_groups(const GridModel& grid, const ComputedTable& computed,
     const UnitSet units = get_unit_entry(computed.table.common, armed_members);
     Json row = convert_entry_amounts(entry);
     row["units"] = units;
+    plan.add_entry_share(feeders, row);
     row["unit_mw"] = round_mw(sum_unit_outputs_mw(computed.details, units));
     const bool is_complete = armed_members.size() == members.size();
     if (!is_complete) {
@@ -141,11 +186,13 @@ Json convert_groups(const GridModel& grid, const ComputedTable& computed,
 }
 
 /// field is null for a past table.
-Json convert_matrix(const GridModel& grid, CachedTable& table, const FieldHealth* field) {
+Json convert_matrix(const GridModel& grid, CachedTable& table, const Settings& settings,
+                    const FieldHealth* field) {
   const ComputedTable& computed = table.get_computed();
   const ArmingMatrix& matrix = table.get_matrix();
   const ArmedLoad armed = compute_armed_load(grid, computed, matrix, table.inactive_contingencies);
   const std::vector<std::string_view> models = list_vouching_models(computed.details);
+  const PlanLoads plan(grid, computed.details, settings);
   Json rows = Json::array();
   for (ContingencyId contingency = 0; contingency < matrix.rows.size(); ++contingency) {
     Json row = convert_single_entry(computed, contingency);
@@ -164,6 +211,9 @@ Json convert_matrix(const GridModel& grid, CachedTable& table, const FieldHealth
       row["units"] = Json::array();
       std::ranges::fill(zone_mw, 0.0);
     }
+    plan.add_entry_share(armed.is_armed[contingency] ? std::span(matrix.rows[contingency].feeders)
+                                                     : std::span<const FeederId>{},
+                         row);
     const bool is_effective =
         armed.is_armed[contingency] &&
         is_entry_deliverable(grid, field, {&contingency, 1}, matrix.rows[contingency].feeders,
@@ -175,8 +225,9 @@ Json convert_matrix(const GridModel& grid, CachedTable& table, const FieldHealth
   }
   return {{"table", convert_version(*table.stored)},
           {"contingencies", std::move(rows)},
-          {"groups", convert_groups(grid, computed, table.protections, armed, field,
+          {"groups", convert_groups(grid, computed, table.protections, armed, plan, field,
                                     !table.stored->later_model)},
+          {"underfrequency_stages", plan.get_stages()},
           {"max_verified_size", computed.details.max_verified_size},
           {"verified_case_count", computed.details.verified_case_count},
           {"alarmed_case_count", computed.details.alarmed_cases.size()}};
@@ -220,7 +271,10 @@ Reply get_matrix(Context& context, const Request& request) {
     table->protections = std::move(protections);
     const FieldHealth* field =
         is_replaced(request, table->stored->image.id) ? nullptr : request.view->field.get();
-    table->matrix_document = serialize_json(convert_matrix(*table->grid, *table, field));
+    const History& history = request.get_history();
+    const auto revision = history.find_settings(table->stored->settings_revision);
+    const Settings& settings = (revision ? revision : history.settings.front())->settings;
+    table->matrix_document = serialize_json(convert_matrix(*table->grid, *table, settings, field));
   }
   return {json_content_type, table->matrix_document};
 }
@@ -279,7 +333,8 @@ Reply get_zones(Context& context, const Request& request) {
   const auto protections =
       assess_protection(*table->grid, *request.view, table->get_computed(), matrix);
   const ImportLimit limit =
-      assess_import_limit(*table->grid, *request.view->field, details, matrix.rows);
+      assess_import_limit(*table->grid, *request.view->field, details, matrix.rows,
+                          request.view->history->is_monitor_only());
   Json import_limit = convert_import_limit_to_json(limit);
   const auto age = get_limit_age(limit, request.view->status.time);
   import_limit["age_s"] = age ? Json(to_seconds(*age)) : Json();

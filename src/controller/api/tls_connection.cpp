@@ -2,13 +2,12 @@
 
 #include <poll.h>
 
+#include "controller/api/api_parameters.hpp"
 #include "controller/api/cpu_quota.hpp"
 
 namespace ras::api {
 namespace {
 
-constexpr Duration request_timeout = 10s;
-constexpr Duration write_timeout = 3s;
 /// One TLS record.
 constexpr std::size_t max_transfer_size = 16 << 10;
 
@@ -53,7 +52,7 @@ bool TlsConnection::wait_for_request() {
   char first_byte = 0;
   Duration timeout = idle_timeout;
   run_with_timeout(timeout, [&] { return SSL_peek(ssl_.get(), &first_byte, 1); });
-  remaining_time_ = request_timeout;
+  remaining_time_ = ApiParameters::request_timeout;
   remaining_size_ = max_header_size;
   is_in_header_ = true;
   field_count_ = 0;
@@ -72,7 +71,7 @@ void TlsConnection::drain_input() {
   }
   SSL_shutdown(ssl_.get());
   ::shutdown(descriptor_.get(), SHUT_WR);
-  const Duration deadline = read_monotonic_clock() + request_timeout;
+  const Duration deadline = read_monotonic_clock() + ApiParameters::request_timeout;
   while (wait_for_socket(descriptor_.get(), POLLIN, remaining_time_) &&
          read_monotonic_clock() < deadline &&
          ::recv(descriptor_.get(), nullptr, max_discarded_size, MSG_TRUNC) > 0) {
@@ -129,7 +128,7 @@ ssize_t TlsConnection::read_decrypted(char* data, std::size_t size) {
 
 ssize_t TlsConnection::write(const char* data, std::size_t size) {
   const auto limit = static_cast<int>(std::min(size, max_transfer_size));
-  Duration timeout = write_timeout;
+  Duration timeout = ApiParameters::write_timeout;
   return run_with_timeout(timeout, [&] { return SSL_write(ssl_.get(), data, limit); });
 }
 

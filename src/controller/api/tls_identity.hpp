@@ -5,7 +5,7 @@
 #include <memory>
 #include <mutex>
 
-#include "admin/config/controller_config.hpp"
+#include "config/controller_config.hpp"
 
 namespace ras::api {
 

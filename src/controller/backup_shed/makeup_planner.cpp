@@ -5,22 +5,19 @@
 #include <ranges>
 
 #include "controller/alarms/alarm_conditions.hpp"
+#include "controller/backup_shed/backup_shed_parameters.hpp"
 #include "controller/backup_shed/shed_state.hpp"
 #include "controller/estimation/state_estimator.hpp"
 
 namespace ras {
 namespace {
 
-constexpr Duration order_life = 1500ms;
-constexpr Duration max_commit_time = 6s;
-/// After a longer pause the evidence of a plan is out of date.
-constexpr Duration max_plan_age = 1s;
 /// A smaller change, as a share of the entry, waits for the next review.
 constexpr double min_shortfall_change = 0.005;
 
 /// The first under-frequency stage that the frequency is still above; 0 if none.
-float find_next_stage_hz(const ControllerContext& context, TimePoint now) {
-  const FrequencyModel& frequency = context.model.frequency;
+float find_next_stage_hz(const TelemetryContext& context, TimePoint now) {
+  const FrequencyModel& frequency = context.get_model().frequency;
   float next_stage_hz = 0;
   for (const double stage_hz : frequency.underfrequency_stages_hz) {
     if (!context.telemetry.get_frequency_meter().find_time_below(
@@ -33,7 +30,7 @@ float find_next_stage_hz(const ControllerContext& context, TimePoint now) {
 
 }  // namespace
 
-MakeupPlanner::MakeupPlanner(const ControllerContext& context, const EventRegistry& registry,
+MakeupPlanner::MakeupPlanner(const Context& context, const EventRegistry& registry,
                              DetailsCache& details_cache)
     : context_(context),
       registry_(registry),
@@ -52,7 +49,8 @@ TimePoint MakeupPlanner::get_latest_order_time() const {
 }
 
 bool MakeupPlanner::has_pending_order(TimePoint now) const {
-  return (is_computing_ && !is_planning_relief_ && now < planned_at_ + max_plan_age) ||
+  return (is_computing_ && !is_planning_relief_ &&
+          now < planned_at_ + BackupShedParameters::max_plan_age) ||
          (get_latest_order_time() < order_issued_at_ && now >= order_issued_at_ &&
           now < order_expires_at_);
 }
@@ -77,7 +75,8 @@ void MakeupPlanner::advance(TimePoint now) {
   const TimePoint proposed_at = std::max(
       get_latest_order_time(), events.empty() ? TimePoint{} : events.back()->get_comparable_time());
   if (std::exchange(last_proposed_at_, proposed_at) != proposed_at) {
-    commit_time_ = now - proposed_at < max_commit_time ? now - proposed_at : 0us;
+    commit_time_ =
+        now - proposed_at < BackupShedParameters::max_commit_time ? now - proposed_at : 0us;
   }
   if (is_computing_ || !checks_.try_acquire(now) || !context_.get_history().find_newest_table()) {
     return;
@@ -161,7 +160,8 @@ void MakeupPlanner::release_deferred_load(const EventPointer& kept_event,
 
 bool MakeupPlanner::start_plan(std::function<LoopPlan(const GridModel&, const PlanInputs&)> plan,
                                TimePoint now) {
-  const bool is_first_plan = now > std::exchange(planned_at_, now) + max_plan_age;
+  const bool is_first_plan =
+      now > std::exchange(planned_at_, now) + BackupShedParameters::max_plan_age;
   const History& history = context_.get_history();
   PlanInputs inputs{take_shed_snapshot(context_, registry_, now), history.settings.back(),
                     details_cache_.get_details(*history.find_newest_table())};
@@ -179,7 +179,7 @@ bool MakeupPlanner::start_plan(std::function<LoopPlan(const GridModel&, const Pl
   min_frequency_hz_ = find_next_stage_hz(context_, now);
   is_computing_ = true;
   context_.outbox.computations.push_back(
-      {ComputationKind::makeup, [&model = context_.model, inputs = std::move(inputs),
+      {ComputationKind::makeup, [&model = context_.get_model(), inputs = std::move(inputs),
                                  plan = std::move(plan)](std::size_t /*thread_count*/) {
          return ComputationResult{.kind = ComputationKind::makeup,
                                   .loop_plan = std::make_shared<LoopPlan>(plan(model, inputs))};
@@ -194,7 +194,7 @@ void MakeupPlanner::handle_result(const ComputationResult& result, TimePoint now
   }
   LoopPlan& plan = *result.loop_plan;
   const bool is_current = planned_revision_ == context_.get_history().settings.back()->revision &&
-                          now < planned_at_ + max_plan_age;
+                          now < planned_at_ + BackupShedParameters::max_plan_age;
   if (is_current && is_planning_relief_) {
     proposal_ = plan.proposal ? std::make_shared<const ReliefProposal>(*plan.proposal) : nullptr;
   }
@@ -223,10 +223,11 @@ void MakeupPlanner::propose_action(LoopAction action, std::vector<CommitMakeup> 
   if (order.is_empty()) {
     return;
   }
-  const bool is_commit_time_recent = now < last_proposed_at_ + 2 * max_commit_time;
+  const bool is_commit_time_recent =
+      now < last_proposed_at_ + 2 * BackupShedParameters::max_commit_time;
   order_issued_at_ = order.issued_at = now;
   order_expires_at_ = order.expires_at =
-      now + timing::scale_to_network(order_life) +
+      now + timing::scale_to_network(BackupShedParameters::order_life) +
       (is_commit_time_recent ? std::max(commit_time_, 0us) : 0us);
   if (order.cause == TripCause::manual) {
     return propose_verdict({.order = std::move(order)}, previous_order_at_);
@@ -266,7 +267,7 @@ void MakeupPlanner::add_alarms(std::vector<Alarm>& alarms) const {
       std::ranges::max(proposal_->overloads, {}, &MeasuredOverload::loading_percent)
           .loading_percent;
   add_alarm(alarms, alarm_names::overload_unrelieved, "",
-            fmt::format("{} at up to {:.0f}%; {}", list_first_names(context_.model, branches),
+            fmt::format("{} at up to {:.0f}%; {}", list_first_names(context_.get_model(), branches),
                         max_percent,
                         proposal_->feeders.empty()
                             ? "no available feeder gives relief"

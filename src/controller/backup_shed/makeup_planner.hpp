@@ -5,6 +5,7 @@
 // An order takes effect only if no other was committed since its plan, and neither loop plans while
 // the other's order is pending. So each plan has counted every earlier order.
 
+#include "controller/backup_shed/backup_shed_parameters.hpp"
 #include "controller/backup_shed/relief_loop.hpp"
 #include "controller/backup_shed/replacement_loop.hpp"
 #include "controller/estimation/branch_flows.hpp"
@@ -13,8 +14,10 @@ namespace ras {
 
 class MakeupPlanner {
  public:
-  MakeupPlanner(const ControllerContext& context, const EventRegistry& registry,
-                DetailsCache& details_cache);
+  using Context =
+      ContextOf<uses::State, uses::Estimator, uses::Telemetry, uses::Consensus, uses::Output>;
+
+  MakeupPlanner(const Context& context, const EventRegistry& registry, DetailsCache& details_cache);
 
   void adopt_model();
   void advance(TimePoint now);
@@ -40,7 +43,7 @@ class MakeupPlanner {
   bool has_unexecuted_order(std::optional<TripCause> cause, TimePoint now) const;
   TimePoint get_latest_order_time() const;
 
-  const ControllerContext& context_;
+  Context context_;
   const EventRegistry& registry_;
   DetailsCache& details_cache_;
   InfeedMeter infeed_meter_;
@@ -48,8 +51,8 @@ class MakeupPlanner {
   /// Under two slow ticks, so that a tick's jitter does not skip a check.
   RateLimit checks_{timing::arrival_bound + 5ms};
   /// A need that has not changed is planned for again at these rates, as the grid changes.
-  RateLimit replacement_reviews_{500ms};
-  RateLimit relief_reviews_{500ms};
+  RateLimit replacement_reviews_{BackupShedParameters::replacement_review_interval};
+  RateLimit relief_reviews_{BackupShedParameters::relief_review_interval};
   double planned_missing_mw_ = 0;
   std::shared_ptr<const ReliefProposal> proposal_;
 

@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "controller/backup_shed/backup_shed_parameters.hpp"
 #include "controller/backup_shed/shed_demand.hpp"
 #include "controller/estimation/state_estimator.hpp"
 #include "controller/state/feeder_set.hpp"
@@ -16,10 +17,6 @@ namespace {
 
 /// The scheme may shed 5% more than the entry. The rest is left for load drift until the trip.
 constexpr double max_entry_multiple = 1.048;
-/// After a loss, its table's entry describes the grid for this long, or while relief is deferred.
-constexpr Duration allowance_life = 90s;
-/// A filtered meter can show power for this long after an opening.
-constexpr Duration max_meter_decay = 4s;
 /// Of its power before a partial loss: a supply that delivers this has recovered.
 constexpr double min_recovered_share = 0.95;
 
@@ -32,18 +29,23 @@ struct RecentLoss {
 };
 
 /// Those of armed contingencies, oldest first.
-std::vector<RecentLoss> list_recent_losses(const ControllerContext& context, TimePoint now) {
+std::vector<RecentLoss> list_recent_losses(const EstimateContext& context, TimePoint now) {
   const History& history = context.get_history();
-  TimePoint since = now - allowance_life;
+  TimePoint since = now - BackupShedParameters::allowance_life;
   for (const EventPointer& event : list_deferring_events(history)) {
     since = std::clamp(event->entry.table.snapshot_time, now - relief_window, since);
   }
   std::vector<RecentLoss> losses;
-  std::set<ContingencyId> reported;
+  const GridModel& model = context.get_model();
+  // By contingency: an opening is a further loss only if the element carried power from then on.
+  std::vector<TimePoint> known_until(model.contingencies.size(), since);
+  const auto add_known_opening = [&](ContingencyId id, TimePoint until) {
+    known_until[id] = std::max(known_until[id], until);
+  };
+  // A commanded unit's entry has counted its opening.
   for (const auto& [unit, trip] : context.estimator.openings.list_tripped_units()) {
-    // Its entry has counted that opening.
-    if (const auto monitor = find_monitoring_contingency(context.model, unit)) {
-      reported.insert(*monitor);
+    if (const auto monitor = find_monitoring_contingency(model, unit)) {
+      add_known_opening(*monitor, no_deadline);
     }
   }
   const ElementEstimator& elements = context.estimator.elements;
@@ -52,26 +54,32 @@ std::vector<RecentLoss> list_recent_losses(const ControllerContext& context, Tim
     if (event->get_comparable_time() < since) {
       break;
     }
-    if (const EventRecord& record = event->record;
-        !record.id.is_test && !event->is_unverified && !adds_no_deficit(record)) {
+    const EventRecord& record = event->record;
+    if (record.id.is_test || event->is_unverified) {
+      continue;
+    }
+    if (record.commanded_by) {
+      add_known_opening(record.id.contingency,
+                        record.detected_at + BackupShedParameters::max_meter_decay);
+    } else if (!is_surplus_step(record)) {
       // An element that is out again has had another loss. After a restart only the history shows
       // that.
-      const bool has_returned = (get_step_kind(record) == StepKind::opening &&
-                                 (!opened_later.insert(record.id.contingency).second ||
-                                  elements.get_last_powered_time(record.id.contingency) >
-                                      record.detected_at + max_meter_decay)) ||
-                                elements.estimate_loss(record, now) == ElementState::returned;
+      const bool has_returned =
+          (get_step_kind(record) == StepKind::opening &&
+           (!opened_later.insert(record.id.contingency).second ||
+            elements.get_last_powered_time(record.id.contingency) >
+                record.detected_at + BackupShedParameters::max_meter_decay)) ||
+          elements.estimate_loss(record, now) == ElementState::returned;
       losses.push_back({record.id.contingency, record.detected_at, event, has_returned});
-      if (!has_returned) {
-        reported.insert(record.id.contingency);
-      }
+      add_known_opening(record.id.contingency,
+                        has_returned ? record.detected_at + timing::event_life : no_deadline);
     }
   }
-  for (ContingencyId id = 0; id < context.model.contingencies.size(); ++id) {
+  for (ContingencyId id = 0; id < context.get_model().contingencies.size(); ++id) {
     // Power refutes an open contact.
     if (const TimePoint powered_at = elements.get_last_powered_time(id);
-        elements.is_measured_open(id) && powered_at >= since &&
-        powered_at < now - get_max_telemetry_gap() && !reported.contains(id)) {
+        elements.is_measured_open(id) && powered_at >= known_until[id] &&
+        powered_at < now - get_max_telemetry_gap()) {
       losses.push_back({id, powered_at});
     }
   }
@@ -82,8 +90,11 @@ std::vector<RecentLoss> list_recent_losses(const ControllerContext& context, Tim
   return losses;
 }
 
-/// Null unless a version was within its life at the loss.
+/// Null unless a version was within its life at the loss, and the scheme may shed for it.
 TablePointer find_bounding_table(const History& history, const RecentLoss& loss) {
+  if (history.is_monitor_only() || history.was_monitor_only(loss.time)) {
+    return nullptr;
+  }
   if (loss.event && loss.event->entry.table.version != default_version) {
     return history.find_table(loss.event->entry.table);
   }
@@ -93,7 +104,7 @@ TablePointer find_bounding_table(const History& history, const RecentLoss& loss)
 
 /// What the scheme can have shed since the time. Sets used_feeders. A silent target counts unless
 /// its area's balance shows it connected, and a loop's own order until it is shown to have failed.
-double sum_shed_mw(const ControllerContext& context, const InfeedMeter& infeed_meter,
+double sum_shed_mw(const EstimateContext& context, const InfeedMeter& infeed_meter,
                    std::span<const RecentLoss> losses, TimePoint since, ReliefAllowance& allowance,
                    TimePoint now) {
   std::set<FeederId> silent_targets;
@@ -119,7 +130,7 @@ double sum_shed_mw(const ControllerContext& context, const InfeedMeter& infeed_m
     }
   }
   double shed_mw = 0;
-  for (FeederId feeder = 0; feeder < context.model.feeders.size(); ++feeder) {
+  for (FeederId feeder = 0; feeder < context.get_model().feeders.size(); ++feeder) {
     const double table_mw = get_total_mw(*allowance.details, {&feeder, 1});
     const auto opening =
         context.estimator.openings.find_opening_since(feeder, since, now, table_mw);
@@ -140,7 +151,7 @@ double sum_shed_mw(const ControllerContext& context, const InfeedMeter& infeed_m
   return shed_mw;
 }
 
-ReliefAllowance compute_allowance(const ControllerContext& context, const StoredTable& stored,
+ReliefAllowance compute_allowance(const EstimateContext& context, const StoredTable& stored,
                                   std::span<const RecentLoss> losses, DetailsCache& details_cache,
                                   const InfeedMeter& infeed_meter, TimePoint now) {
   const TableId& id = stored.image.id;
@@ -185,7 +196,7 @@ void mark_measured_returns(const History& history, DetailsCache& details_cache,
   const TablePointer table = losses.empty() ? nullptr : find_bounding_table(history, losses.back());
   for (RecentLoss& loss : losses) {
     if (!table || loss.has_returned || !loss.event ||
-        table->image.id.snapshot_time <= loss.time + max_meter_decay) {
+        table->image.id.snapshot_time <= loss.time + BackupShedParameters::max_meter_decay) {
       continue;
     }
     const auto details = details_cache.get_details(*table);
@@ -202,8 +213,8 @@ void mark_measured_returns(const History& history, DetailsCache& details_cache,
 
 }  // namespace
 
-bool has_outage(const ControllerContext& context, TimePoint now) {
-  for (ContingencyId id = 0; id < context.model.contingencies.size(); ++id) {
+bool has_outage(const EstimateContext& context, TimePoint now) {
+  for (ContingencyId id = 0; id < context.get_model().contingencies.size(); ++id) {
     if (context.estimator.elements.is_measured_open(id)) {
       return true;
     }
@@ -211,12 +222,12 @@ bool has_outage(const ControllerContext& context, TimePoint now) {
   return !std::ranges::all_of(list_recent_losses(context, now), &RecentLoss::has_returned);
 }
 
-ReliefNeed find_relief_need(const ControllerContext& context, DetailsCache& details_cache,
+ReliefNeed find_relief_need(const EstimateContext& context, DetailsCache& details_cache,
                             const InfeedMeter& infeed_meter, std::vector<double> flows_mw,
                             TimePoint now) {
   ReliefNeed need{std::move(flows_mw)};
   for (std::uint32_t branch = 0; branch < need.flows_mw.size(); ++branch) {
-    const double rating_mw = context.model.branches[branch].emergency_rating_mw;
+    const double rating_mw = context.get_model().branches[branch].emergency_rating_mw;
     if (rating_mw > 0 && need.flows_mw[branch] > rating_mw) {
       need.overloads.push_back(
           {branch, static_cast<float>(100 * need.flows_mw[branch] / rating_mw)});

@@ -11,7 +11,7 @@
 
 #include "controller/backup_shed/loop_plan.hpp"
 #include "controller/estimation/infeed_meter.hpp"
-#include "controller/tables/details_cache.hpp"
+#include "controller/state/details_cache.hpp"
 
 namespace ras {
 
@@ -41,10 +41,10 @@ struct ReliefNeed {
 };
 
 /// Whether some monitored element is measured open, or a recent event's has not returned.
-bool has_outage(const ControllerContext& context, TimePoint now);
+bool has_outage(const EstimateContext& context, TimePoint now);
 
 /// overloads is empty, and the rest unset, if none of flows_mw is above its rating.
-ReliefNeed find_relief_need(const ControllerContext& context, DetailsCache& details_cache,
+ReliefNeed find_relief_need(const EstimateContext& context, DetailsCache& details_cache,
                             const InfeedMeter& infeed_meter, std::vector<double> flows_mw,
                             TimePoint now);
 

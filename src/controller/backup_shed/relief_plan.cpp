@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "arming/analysis/surplus_limit.hpp"
+#include "arming/network/surplus_limit.hpp"
 #include "arming/optimization/makeup.hpp"
 #include "controller/backup_shed/relief_loop.hpp"
 
@@ -11,7 +11,7 @@ namespace {
 
 /// A smaller change of StoredEvent::deferred_mw is not worth a commit.
 constexpr double min_deferred_change = 0.1;
-/// Withheld relief keeps the frequency high for a minute, so it leaves this share of the band free.
+/// Relief keeps the frequency high for a minute, so it leaves this share of the band free.
 constexpr double relief_margin = 0.1;
 
 /// Returns the load that the frequency does not allow yet.
@@ -30,13 +30,12 @@ double assign_allowed_relief(const GridModel& model, const PlanInputs& inputs,
   const MakeupSelection selection = select_makeup(
       model, point, remove_used_feeders(list_order_candidates(model, inputs, *allowance.details)),
       target, remove_used_feeders(list_last_resorts(model, inputs)));
+  // This surplus counts on no deficit, since the frequency loop can shed for that at any moment.
+  const double surplus_mw = compute_safe_surplus_mw(model, inputs.state);
+  const double margin_mw = relief_margin * compute_quiet_surplus_mw(model, inputs.state);
+  const double budgeted_mw = std::min(allowance.budgeted_mw, surplus_mw - margin_mw);
   // What was not in a table's budget may use only the surplus that no table has promised.
-  const double free_surplus_mw =
-      compute_safe_surplus_mw(model, inputs.state) -
-      std::max(inputs.promised_surplus_mw,
-               relief_margin * compute_quiet_surplus_mw(model, inputs.state));
-  const double budgeted_mw =
-      std::min(allowance.budgeted_mw, compute_measured_surplus_mw(model, inputs.state));
+  const double free_surplus_mw = surplus_mw - std::max(inputs.promised_surplus_mw, margin_mw);
   action.order.version = allowance.version;
   return assign_feeders(selection.feeders, point.feeder_mw, std::max(budgeted_mw, free_surplus_mw),
                         action);

@@ -38,14 +38,14 @@ bool is_entry_contradicted(const ShedDemand& demand) {
 /// The present load of the closed feeders, as a share of the table's; at most 1. A dip at the time
 /// of the trips has ended by now, whereas a fall of the load has made the entry's feeders too
 /// small.
-double measure_load_share(const ControllerContext& context, const TableDetails& details,
+double measure_load_share(const EstimateContext& context, const TableDetails& details,
                           TimePoint now) {
   double table_mw = 0;
   double present_mw = 0;
-  for (FeederId feeder = 0; feeder < context.model.feeders.size(); ++feeder) {
+  for (FeederId feeder = 0; feeder < context.get_model().feeders.size(); ++feeder) {
     const double load_mw = get_total_mw(details, {&feeder, 1});
     if (load_mw > 0 && context.estimator.breakers.is_closed(feeder) &&
-        context.estimator.nodes.is_live(context.model.get_feeder_substation(feeder), now)) {
+        context.estimator.nodes.is_live(context.get_model().get_feeder_substation(feeder), now)) {
       table_mw += load_mw;
       present_mw += context.estimator.breakers.get_load_mw(feeder);
     }
@@ -53,7 +53,7 @@ double measure_load_share(const ControllerContext& context, const TableDetails& 
   return present_mw < table_mw ? present_mw / table_mw : 1;
 }
 
-Shortfall measure_shortfall(const ControllerContext& context, Shortfall shortfall,
+Shortfall measure_shortfall(const EstimateContext& context, Shortfall shortfall,
                             std::span<const ShedDemand> demands, InfeedMeter& infeed_meter,
                             std::map<FeederId, double>& connected_mw, TimePoint now) {
   const ShedDemand& demand = shortfall.demand;
@@ -100,7 +100,7 @@ Shortfall measure_shortfall(const ControllerContext& context, Shortfall shortfal
 
 /// Credits each MW that has opened on no demand's command, or beyond an episode's entry, to one
 /// episode. An operator asks for an amount on top of whatever else opens.
-void credit_other_openings(const ControllerContext& context, std::span<const ShedDemand> demands,
+void credit_other_openings(const EstimateContext& context, std::span<const ShedDemand> demands,
                            Shortfalls& shortfalls, TimePoint now) {
   auto episodes = shortfalls.items | std::views::filter([](const Shortfall& shortfall) {
                     return !shortfall.demand.action;
@@ -146,7 +146,7 @@ bool needs_plan(const EventRegistry& registry, const Shortfall& shortfall) {
 
 }  // namespace
 
-Shortfalls find_shortfalls(const ControllerContext& context, const EventRegistry& registry,
+Shortfalls find_shortfalls(const EstimateContext& context, const EventRegistry& registry,
                            DetailsCache& details_cache, InfeedMeter& infeed_meter, TimePoint now) {
   const std::vector<ShedDemand> demands = list_shed_demands(context, now);
   Shortfalls shortfalls;
@@ -170,7 +170,7 @@ Shortfalls find_shortfalls(const ControllerContext& context, const EventRegistry
     }
     shortfall.has_lost_supply = std::ranges::any_of(demand.episode, [&](const EventPointer& event) {
       const ContingencyId id = event->record.id.contingency;
-      return context.model.contingencies[id].kind != ContingencyKind::line ||
+      return context.get_model().contingencies[id].kind != ContingencyKind::line ||
              is_radial_supply(context, demand.table, id);
     });
     shortfall.has_lost_supply |=

@@ -11,7 +11,7 @@
 #include "controller/backup_shed/shed_demand.hpp"
 #include "controller/backup_shed/unit_replacement.hpp"
 #include "controller/estimation/infeed_meter.hpp"
-#include "controller/tables/details_cache.hpp"
+#include "controller/state/details_cache.hpp"
 #include "controller/tracking/event_registry.hpp"
 
 namespace ras {
@@ -43,7 +43,7 @@ struct Shortfalls {
 };
 
 /// The demands that have a failed command, or whose verdict says that they are short.
-Shortfalls find_shortfalls(const ControllerContext& context, const EventRegistry& registry,
+Shortfalls find_shortfalls(const EstimateContext& context, const EventRegistry& registry,
                            DetailsCache& details_cache, InfeedMeter& infeed_meter, TimePoint now);
 
 /// The order for the first shortfall that needs one, and the verdicts up to that one.

@@ -1,7 +1,7 @@
 // The replacement loop: which feeders take the place of the failed ones.
 
-#include "arming/analysis/surplus_limit.hpp"
 #include "arming/estimation/island_views.hpp"
+#include "arming/network/surplus_limit.hpp"
 #include "arming/optimization/makeup.hpp"
 #include "controller/backup_shed/replacement_loop.hpp"
 #include "controller/state/feeder_set.hpp"

@@ -4,7 +4,7 @@
 
 namespace ras {
 
-ShedAccount compute_shed_account(const ControllerContext& context, const ShedDemand& demand,
+ShedAccount compute_shed_account(const EstimateContext& context, const ShedDemand& demand,
                                  std::span<const ShedDemand> others, const TableDetails& details,
                                  TimePoint now) {
   ShedAccount account{

@@ -18,7 +18,7 @@ struct ShedAccount {
 };
 
 /// others may include the demand itself. details give the load of a feeder that was not measured.
-ShedAccount compute_shed_account(const ControllerContext& context, const ShedDemand& demand,
+ShedAccount compute_shed_account(const EstimateContext& context, const ShedDemand& demand,
                                  std::span<const ShedDemand> others, const TableDetails& details,
                                  TimePoint now);
 

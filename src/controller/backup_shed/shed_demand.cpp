@@ -3,6 +3,7 @@
 #include <ranges>
 #include <set>
 
+#include "controller/backup_shed/backup_shed_parameters.hpp"
 #include "controller/estimation/state_estimator.hpp"
 #include "controller/state/feeder_set.hpp"
 #include "scheme/protocol/timing.hpp"
@@ -10,10 +11,6 @@
 namespace ras {
 namespace {
 
-/// After an episode's latest event. It spans a replacement of a replacement.
-constexpr Duration episode_window = 8s;
-/// An operator who waits for the result does not expect breakers to open later than this.
-constexpr Duration manual_window = 6s;
 constexpr std::size_t max_episode_count = 128;
 
 void add_confirmation(const TripRecord& trip, ShedDemand& demand) {
@@ -35,7 +32,7 @@ bool is_order_of(const ShedDemand& demand, const TripOrder& order) {
                          });
 }
 
-void add_commands(const ControllerContext& context, ShedDemand& demand) {
+void add_commands(const StateContext& context, ShedDemand& demand) {
   for (const TripOrder& order : context.state.get_orders().trips) {
     if (is_order_of(demand, order)) {
       demand.last_command_at = demand.last_order_at = order.issued_at;
@@ -47,7 +44,8 @@ void add_commands(const ControllerContext& context, ShedDemand& demand) {
   std::span<const FeederId> earlier;
   for (const EventPointer& event : demand.episode) {
     const TimePoint detected_at = event->record.detected_at;
-    for (const FeederId feeder : subtract_feeders(event->entry.feeders, earlier)) {
+    const std::span<const FeederId> entry = event->is_monitor_only ? earlier : event->entry.feeders;
+    for (const FeederId feeder : subtract_feeders(entry, earlier)) {
       FeederCommand& command =
           demand.commands.try_emplace(feeder, FeederCommand{detected_at}).first->second;
       // An order can select a feeder that an event has opened before that event was committed.
@@ -57,7 +55,8 @@ void add_commands(const ControllerContext& context, ShedDemand& demand) {
     earlier = event->entry.feeders;
     demand.last_command_at = std::max(demand.last_command_at, detected_at);
     for (const StoredTrip& stored : event->trips) {
-      if (!stored.is_inferred) {
+      if (!stored.is_inferred &&
+          (!event->is_monitor_only || stored.trip.outcome != TripOutcome::blocked)) {
         add_confirmation(stored.trip, demand);
       }
     }
@@ -96,20 +95,22 @@ double compute_carried_surplus_mw(const History& history, std::span<const EventP
   return std::max(0.0, surplus_mw);
 }
 
-bool is_entry_required(const ControllerContext& context, const EventRecord& event, TimePoint now) {
+/// A blocked shed is not replaced, also after the release of the outputs.
+bool is_entry_required(const EstimateContext& context, const StoredEvent& event, TimePoint now) {
   const Settings& settings = context.get_history().settings.back()->settings;
-  return settings.modes[event.id.contingency] == ContingencyMode::armed &&
-         context.estimator.elements.estimate_loss(event, now) != ElementState::returned;
+  return !event.is_monitor_only &&
+         settings.modes[event.record.id.contingency] == ContingencyMode::armed &&
+         context.estimator.elements.estimate_loss(event.record, now) != ElementState::returned;
 }
 
-UnitOutputs list_required_units(const ControllerContext& context,
+UnitOutputs list_required_units(const EstimateContext& context,
                                 std::span<const EventPointer> episode, TimePoint now) {
   UnitOutputs required;
   const UnitOutputs* earlier = nullptr;
   for (const EventPointer& event : episode) {
     for (const auto& [unit, output_mw] : event->entry.units) {
       if ((earlier == nullptr || !earlier->contains(unit)) &&
-          is_entry_required(context, event->record, now)) {
+          is_entry_required(context, *event, now)) {
         required[unit] = output_mw;
       }
     }
@@ -120,12 +121,12 @@ UnitOutputs list_required_units(const ControllerContext& context,
 
 /// The entry's MW, without those of an element that has returned or has been disarmed since.
 /// Absent if that leaves no event.
-std::optional<double> compute_required_mw(const ControllerContext& context,
+std::optional<double> compute_required_mw(const EstimateContext& context,
                                           std::span<const EventPointer> episode, TimePoint now) {
   std::optional<double> required_mw;
   double earlier_mw = 0;
   for (const EventPointer& event : episode) {
-    if (is_entry_required(context, event->record, now)) {
+    if (is_entry_required(context, *event, now)) {
       required_mw = required_mw.value_or(0) + event->entry.load_mw - earlier_mw;
     }
     earlier_mw = event->entry.load_mw;
@@ -133,7 +134,7 @@ std::optional<double> compute_required_mw(const ControllerContext& context,
   return required_mw;
 }
 
-ShedDemand describe_manual_shed(const ControllerContext& context,
+ShedDemand describe_manual_shed(const StateContext& context,
                                 std::shared_ptr<const OperatorAction> action) {
   const FieldCommand& command = *action->field_command;
   ShedDemand demand;
@@ -141,12 +142,13 @@ ShedDemand describe_manual_shed(const ControllerContext& context,
   demand.table = context.get_history().find_active_table(command.decided_at);
   demand.required_mw = command.requested_mw;
   demand.started_at = command.decided_at;
-  demand.ends_at = std::min(command.decided_at + timing::scale_to_network(manual_window),
-                            command.cancelled_at.value_or(no_deadline));
+  demand.ends_at =
+      std::min(command.decided_at + timing::scale_to_network(BackupShedParameters::manual_window),
+               command.cancelled_at.value_or(no_deadline));
   // A restoration of one of its zones ends it.
   for (const FeederId feeder : demand.action->result.feeders) {
     const auto& restorations = context.state.get_orders().restorations;
-    if (const auto restored = restorations.find(context.model.get_feeder_zone(feeder));
+    if (const auto restored = restorations.find(context.get_model().get_feeder_zone(feeder));
         restored != restorations.end() && restored->second > demand.started_at) {
       demand.ends_at = std::min(demand.ends_at, restored->second);
     }
@@ -156,9 +158,8 @@ ShedDemand describe_manual_shed(const ControllerContext& context,
 
 }  // namespace
 
-bool is_radial_supply(const ControllerContext& context, const TablePointer& table,
-                      ContingencyId id) {
-  if (!table || context.model.contingencies[id].kind != ContingencyKind::line) {
+bool is_radial_supply(const StateContext& context, const TablePointer& table, ContingencyId id) {
+  if (!table || context.get_model().contingencies[id].kind != ContingencyKind::line) {
     return false;
   }
   const auto decoded = context.state.get_decoded_tables().get_table(*table);
@@ -174,8 +175,11 @@ std::vector<const CommandedShed*> list_commanded_sheds(std::span<const ShedDeman
   return sheds;
 }
 
-bool is_order_needed(const ControllerContext& context, const TripOrder& order, TimePoint now) {
+bool is_order_needed(const TelemetryContext& context, const TripOrder& order, TimePoint now) {
   const History& history = context.get_history();
+  if (history.is_monitor_only()) {
+    return false;
+  }
   if (order.cause == TripCause::manual) {
     const auto shed = history.find_action(order.request_id);
     return !shed || !shed->field_command || !shed->field_command->cancelled_at;
@@ -193,7 +197,7 @@ bool is_order_needed(const ControllerContext& context, const TripOrder& order, T
     return std::ranges::any_of(
         std::array{PointKind::branch_from, PointKind::branch_to}, [&](PointKind end) {
           return std::abs(context.telemetry.find_point({end, overload.branch})->value) >
-                 context.model.branches[overload.branch].emergency_rating_mw;
+                 context.get_model().branches[overload.branch].emergency_rating_mw;
         });
   };
   auto newest_first = history.loop_actions | std::views::reverse;
@@ -230,20 +234,20 @@ std::vector<EventPointer> list_deferring_events(const History& history) {
   return events;
 }
 
-ShedDemand make_manual_demand(const ControllerContext& context,
+ShedDemand make_manual_demand(const StateContext& context,
                               std::shared_ptr<const OperatorAction> action) {
   ShedDemand demand = describe_manual_shed(context, std::move(action));
   add_commands(context, demand);
   return demand;
 }
 
-std::vector<ShedDemand> list_shed_demands(const ControllerContext& context, TimePoint now) {
+std::vector<ShedDemand> list_shed_demands(const EstimateContext& context, TimePoint now) {
   const History& history = context.get_history();
   std::vector<ShedDemand> demands;
   for (std::vector<EventPointer>& episode : history.get_episodes(max_episode_count)) {
-    const TimePoint ends_at =
-        episode.back()->get_comparable_time() + timing::scale_to_telemetry(episode_window);
-    if (now >= ends_at + relief_window) {
+    const TimePoint ends_at = episode.back()->get_comparable_time() +
+                              timing::scale_to_telemetry(BackupShedParameters::episode_window);
+    if (now >= ends_at + relief_window || episode.back()->is_monitor_only) {
       continue;
     }
     ShedDemand& demand = demands.emplace_back();
@@ -256,7 +260,7 @@ std::vector<ShedDemand> list_shed_demands(const ControllerContext& context, Time
       demand.required_mw = required_mw.value_or(0);
       demand.required_units = list_required_units(context, demand.episode, now);
       demand.carried_surplus_mw = compute_carried_surplus_mw(history, demand.episode);
-      if (!required_mw || !uses_real_version(demand.episode)) {
+      if (!required_mw || !uses_real_version(demand.episode) || history.is_monitor_only()) {
         demand.ends_at = now;
       }
     }

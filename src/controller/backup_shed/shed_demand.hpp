@@ -1,7 +1,7 @@
 #pragma once
 
-#include "controller/context.hpp"
-#include "controller/estimation/opening.hpp"
+#include "controller/types/context.hpp"
+#include "controller/types/opening.hpp"
 
 namespace ras {
 
@@ -26,17 +26,17 @@ struct ShedDemand : CommandedShed {
 };
 
 /// The demands that have not ended, and those that overlapped them; oldest first.
-std::vector<ShedDemand> list_shed_demands(const ControllerContext& context, TimePoint now);
+std::vector<ShedDemand> list_shed_demands(const EstimateContext& context, TimePoint now);
 
 std::vector<const CommandedShed*> list_commanded_sheds(std::span<const ShedDemand> demands);
 
 /// The demand of a manual shed of any age.
-ShedDemand make_manual_demand(const ControllerContext& context,
+ShedDemand make_manual_demand(const StateContext& context,
                               std::shared_ptr<const OperatorAction> action);
 
 /// Whether the order's cause still stands, so that it is repeated to the substations that have not
 /// executed it.
-bool is_order_needed(const ControllerContext& context, const TripOrder& order, TimePoint now);
+bool is_order_needed(const TelemetryContext& context, const TripOrder& order, TimePoint now);
 
 /// Whether the substations shed from the episode's recorded version. Otherwise its entry says
 /// nothing of the shed, and the local default commits no amount, so nothing is replaced.
@@ -47,7 +47,6 @@ std::vector<EventPointer> list_deferring_events(const History& history);
 
 /// Whether the table, which may be null, has the contingency as a radial line that supplies the
 /// main island.
-bool is_radial_supply(const ControllerContext& context, const TablePointer& table,
-                      ContingencyId id);
+bool is_radial_supply(const StateContext& context, const TablePointer& table, ContingencyId id);
 
 }  // namespace ras

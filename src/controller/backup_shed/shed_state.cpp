@@ -2,11 +2,12 @@
 
 #include <set>
 
+#include "controller/backup_shed/backup_shed_parameters.hpp"
 #include "controller/backup_shed/shed_account.hpp"
 #include "controller/estimation/state_estimator.hpp"
-#include "controller/estimation/unsettled_losses.hpp"
 #include "controller/state/feeder_set.hpp"
 #include "controller/state/prefix_entry.hpp"
+#include "controller/tracking/unsettled_losses.hpp"
 #include "scheme/protocol/episode_entry.hpp"
 #include "scheme/protocol/timing.hpp"
 
@@ -16,7 +17,7 @@ namespace {
 /// Allows for a change of the frequency between a table's snapshot and the relief.
 constexpr double reserve_factor = 1.1;
 
-void add_event_imbalances(const ControllerContext& context, const EventLog& log,
+void add_event_imbalances(const StateContext& context, const EventLog& log,
                           GridSnapshot& snapshot) {
   const auto& trend = snapshot.frequency_trend;
   const TimePoint since =
@@ -49,22 +50,26 @@ void add_event_imbalances(const ControllerContext& context, const EventLog& log,
           std::max<double>(rules[id].power_kw, 1000 * decoded->details.contingencies[id].flow_mw);
       lost_mw = estimate_lost_supply_kw(rules[id], event, supply_kw) / 1000;
     }
-    snapshot.recent_imbalances.push_back({event.detected_at, targets.load_mw - lost_mw, id});
+    const double shed_mw = estimate_event_shed_mw(context.get_history(), event, targets.load_mw);
+    snapshot.recent_imbalances.push_back({event.detected_at, shed_mw - lost_mw, id});
   }
 }
 
-/// The telemetry shows a line's opening, but not that it was a loss of supply.
-void mark_radial_losses(const ControllerContext& context, const EventLog& log,
-                        GridSnapshot& snapshot) {
-  constexpr Duration max_nadir_delay = 5s;
-  for (const EventRecord& event : log.find_events_since(snapshot.time - max_nadir_delay)) {
+/// The telemetry shows a line's opening, but not that it was a loss of supply. Nor does it tell a
+/// supply's return from a swing.
+void mark_supply_changes(const StateContext& context, const EventLog& log, GridSnapshot& snapshot) {
+  for (const EventRecord& event :
+       log.find_events_since(snapshot.time - BackupShedParameters::max_nadir_delay)) {
     const TablePointer table = context.get_history().find_table(log.find_prefix(event).table);
     snapshot.has_recent_loss |=
         !event.id.is_test && is_radial_supply(context, table, event.id.contingency);
+    if (!event.id.is_test) {
+      snapshot.recent_return = find_supply_return(event);
+    }
   }
 }
 
-void add_order_imbalances(const ControllerContext& context, GridSnapshot& snapshot) {
+void add_order_imbalances(const EstimateContext& context, GridSnapshot& snapshot) {
   for (const TripOrder& order : context.state.get_orders().trips) {
     if (snapshot.time > order.expires_at + timing::table_life) {
       continue;
@@ -83,14 +88,31 @@ void add_order_imbalances(const ControllerContext& context, GridSnapshot& snapsh
   }
 }
 
+/// The frequency loop and the stages shed with no event and no order.
+void add_backstop_imbalances(const EstimateContext& context, GridSnapshot& snapshot) {
+  if (!snapshot.frequency_trend) {
+    return;
+  }
+  const TimePoint since = snapshot.frequency_trend->rate_measured_from - timing::shed_delay;
+  for (FeederId feeder = 0; feeder < snapshot.feeders.size(); ++feeder) {
+    if (snapshot.feeders[feeder].is_closed) {
+      continue;
+    }
+    if (const auto opening =
+            context.estimator.openings.find_opening_since(feeder, since, snapshot.time);
+        opening && opening->cause && is_frequency_cause(*opening->cause)) {
+      snapshot.recent_imbalances.push_back({opening->opened_at, opening->removed.upper_mw});
+    }
+  }
+}
+
 /// A unit that is commanded is no longer available, and is a loss unless it is shown to have
 /// failed. A storm lasts until no event has come for a table's life, and shares one cap over its
 /// tables.
-void add_commanded_units(const ControllerContext& context, GridSnapshot& snapshot) {
-  if (!context.model.max_generation_trip_mw) {
+void add_commanded_units(const EstimateContext& context, GridSnapshot& snapshot) {
+  if (!context.get_model().max_generation_trip_mw) {
     return;
   }
-  constexpr Duration max_nadir_delay = 5s;
   const History& history = context.get_history();
   std::set<EventId> episodes;
   TimePoint later_at = snapshot.time;
@@ -113,10 +135,16 @@ void add_commanded_units(const ControllerContext& context, GridSnapshot& snapsho
             snapshot.time < opening.command.issued_at + get_replacement_timeout();
         continue;
       }
-      snapshot.storm_units_mw[unit] += opening.output_mw;
-      if (state.is_closed && opening.state != OpeningState::reclosed) {
+      // The plant has synchronized it again, so it uses none of the cap.
+      if (opening.state == OpeningState::reclosed) {
+        continue;
+      }
+      double& output_mw = snapshot.storm_units_mw[unit];
+      output_mw = std::max(output_mw, opening.output_mw);
+      if (state.is_closed) {
         state.is_sheddable = false;
-        snapshot.has_recent_loss |= snapshot.time < opening.command.expires_at + max_nadir_delay;
+        snapshot.has_recent_loss |=
+            snapshot.time < opening.command.expires_at + BackupShedParameters::max_nadir_delay;
         // apply_loss counts a unit of an entry.
         if (!opening.is_in_entry) {
           snapshot.recent_imbalances.push_back({opening.command.expires_at, -opening.output_mw});
@@ -127,7 +155,7 @@ void add_commanded_units(const ControllerContext& context, GridSnapshot& snapsho
 }
 
 /// The frequency shows a short shed as room for more. A make-up is about to take that room.
-void reserve_shortfalls(const ControllerContext& context, std::span<const ShedDemand> demands,
+void reserve_shortfalls(const EstimateContext& context, std::span<const ShedDemand> demands,
                         GridSnapshot& snapshot) {
   for (const ShedDemand& demand : demands) {
     if (demand.action || !demand.table ||
@@ -145,11 +173,12 @@ void reserve_shortfalls(const ControllerContext& context, std::span<const ShedDe
   }
 }
 
-void add_feeder_state(const ControllerContext& context, const EventRegistry& registry,
+void add_feeder_state(const EstimateContext& context, const EventRegistry& registry,
                       GridSnapshot& snapshot) {
   add_event_imbalances(context, registry.get_log(), snapshot);
-  mark_radial_losses(context, registry.get_log(), snapshot);
+  mark_supply_changes(context, registry.get_log(), snapshot);
   add_order_imbalances(context, snapshot);
+  add_backstop_imbalances(context, snapshot);
 
   const std::vector<ShedDemand> demands = list_shed_demands(context, snapshot.time);
   reserve_shortfalls(context, demands, snapshot);
@@ -169,13 +198,29 @@ void add_feeder_state(const ControllerContext& context, const EventRegistry& reg
 
 }  // namespace
 
-void add_shed_state(const ControllerContext& context, const EventRegistry& registry,
+double estimate_event_shed_mw(const History& history, const EventRecord& event, double targets_mw) {
+  const EventPointer stored = history.find_loss(event);
+  if (!stored) {
+    return history.was_monitor_only(event.detected_at) ? 0 : targets_mw;
+  }
+  const auto sum_load_mw = [&](TripOutcome outcome) {
+    double load_mw = 0;
+    for (const auto& [trip, is_inferred] : stored->trips) {
+      load_mw += trip.outcome == outcome ? trip.load_mw : 0;
+    }
+    return load_mw;
+  };
+  return stored->is_monitor_only ? sum_load_mw(TripOutcome::tripped)
+                                 : targets_mw - sum_load_mw(TripOutcome::blocked);
+}
+
+void add_shed_state(const EstimateContext& context, const EventRegistry& registry,
                     GridSnapshot& snapshot) {
   add_feeder_state(context, registry, snapshot);
   add_commanded_units(context, snapshot);
 }
 
-bool has_unresolved_shed(const ControllerContext& context, TimePoint now) {
+bool has_unresolved_shed(const EstimateContext& context, TimePoint now) {
   return std::ranges::any_of(list_shed_demands(context, now), [&](const ShedDemand& demand) {
     const auto is_unresolved = [&](ActuatorId actuator, const FeederCommand& command) {
       return now < command.issued_at + get_replacement_timeout() &&
@@ -192,7 +237,7 @@ bool has_unresolved_shed(const ControllerContext& context, TimePoint now) {
   });
 }
 
-GridSnapshot take_shed_snapshot(const ControllerContext& context, const EventRegistry& registry,
+GridSnapshot take_shed_snapshot(const EstimateContext& context, const EventRegistry& registry,
                                 TimePoint now) {
   GridSnapshot snapshot = context.estimator.take_snapshot(now);
   // A make-up is limited by surpluses only, and apply_loss adds none for a loss that is listed.
@@ -202,7 +247,7 @@ GridSnapshot take_shed_snapshot(const ControllerContext& context, const EventReg
     std::erase_if(loss.units, [&](UnitId unit) {
       return snapshot.generators[get_generator_index(unit)].has_failed_breaker;
     });
-    apply_loss(context.model, loss, snapshot);
+    apply_loss(context.get_model(), loss, snapshot);
   }
   context.estimator.apply_confirmed_trips(snapshot);
   add_feeder_state(context, registry, snapshot);
@@ -210,12 +255,12 @@ GridSnapshot take_shed_snapshot(const ControllerContext& context, const EventReg
   for (FeederId feeder = 0; feeder < snapshot.feeders.size(); ++feeder) {
     snapshot.feeders[feeder].is_sheddable &=
         snapshot.feeders[feeder].mw > 0 &&
-        context.estimator.nodes.is_live(context.model.get_feeder_substation(feeder), now);
+        context.estimator.nodes.is_live(context.get_model().get_feeder_substation(feeder), now);
   }
-  for (const TrippableUnit& unit : context.model.trippable_units) {
+  for (const TrippableUnit& unit : context.get_model().trippable_units) {
     snapshot.generators[get_generator_index(unit.generator)].is_sheddable &=
-        context.estimator.nodes.is_live(get_actuator_substation(context.model, unit.generator),
-                                        now);
+        context.estimator.nodes.is_live(
+            get_actuator_substation(context.get_model(), unit.generator), now);
   }
   // The tables may predate the latest settings.
   const Settings& settings = context.get_history().settings.back()->settings;

@@ -3,7 +3,7 @@
 #include <cmath>
 #include <numeric>
 
-#include "arming/analysis/surplus_limit.hpp"
+#include "arming/network/surplus_limit.hpp"
 #include "arming/optimization/makeup.hpp"
 #include "arming/reporting/generator_advice.hpp"
 #include "arming/units/unit_availability.hpp"
@@ -241,7 +241,7 @@ std::vector<ContingencyId> list_commanded_losses(const GridModel& model,
 
 }  // namespace
 
-UnitShortfall measure_unit_shortfall(const ControllerContext& context, const ShedDemand& demand,
+UnitShortfall measure_unit_shortfall(const EstimateContext& context, const ShedDemand& demand,
                                      TimePoint now) {
   UnitShortfall shortfall{context.estimator.openings.estimate_units(demand.episode, now)};
   const double entry_mw = sum_outputs_mw(demand.required_units);
@@ -257,7 +257,11 @@ UnitShortfall measure_unit_shortfall(const ControllerContext& context, const She
       shortfall.missing_mw -= opening.output_mw;
     }
   }
-  shortfall.max_mw = has_recent_failure ? shortfall.missing_mw + max_shed_error * entry_mw : 0;
+  if (has_recent_failure) {
+    shortfall.max_mw = context.get_history().settings.back()->settings.allows_relief_beyond_entry
+                           ? HUGE_VAL
+                           : shortfall.missing_mw + max_shed_error * entry_mw;
+  }
   return shortfall;
 }
 

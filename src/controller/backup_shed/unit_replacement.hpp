@@ -3,9 +3,9 @@
 // The replacement of units that have demonstrably failed to open.
 //
 // Invariant: the most generation that an episode's commands can have removed stays within
-// max_shed_error of its entry's, and within the cap. A unit at a silent substation counts as
-// removed, so silence orders nothing. Within that bound, a unit is tripped only to lower a flow
-// that the failed ones leave above its limit.
+// max_shed_error of its entry's, unless Settings::allows_relief_beyond_entry, and always within the
+// cap. A unit at a silent substation counts as removed, so silence orders nothing. Within that
+// bound, a unit is tripped only to lower a flow that the failed ones leave above its limit.
 
 #include "controller/backup_shed/loop_plan.hpp"
 #include "controller/backup_shed/shed_demand.hpp"
@@ -22,7 +22,7 @@ struct UnitShortfall {
   double max_mw = 0;
 };
 
-UnitShortfall measure_unit_shortfall(const ControllerContext& context, const ShedDemand& demand,
+UnitShortfall measure_unit_shortfall(const EstimateContext& context, const ShedDemand& demand,
                                      TimePoint now);
 
 /// Gives the commanded units their estimated states: all but the failed ones count as open.

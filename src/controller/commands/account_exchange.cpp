@@ -5,15 +5,14 @@
 namespace ras {
 
 void AccountExchange::add_list(AccountList accounts) {
-  if (accounts.revision > context_.accounts->revision ||
-      accounts.file_id != context_.accounts->file_id) {
-    context_.accounts = std::make_shared<const AccountList>(std::move(accounts));
+  if (accounts.revision > accounts_->revision || accounts.file_id != accounts_->file_id) {
+    accounts_ = std::make_shared<const AccountList>(std::move(accounts));
     announcements_.reset();
   }
 }
 
 void AccountExchange::handle_report(raft::PeerId peer, AccountReport report) {
-  const AccountList& own = *context_.accounts;
+  const AccountList& own = *accounts_;
   if (!own.matches_file(report.file_id)) {
     return;
   }
@@ -44,13 +43,13 @@ void AccountExchange::renew_lease(Duration monotonic) {
 
 void AccountExchange::advance(TimePoint now) {
   renew_lease(context_.clock.get_monotonic(now));
-  if (context_.accounts->revision == 0 || !announcements_.try_acquire(now)) {
+  if (accounts_->revision == 0 || !announcements_.try_acquire(now)) {
     return;
   }
   for (raft::PeerId peer = 0; peer < controller_count_; ++peer) {
     if (peer != context_.index && (context_.consensus.reachable_mask >> peer & 1U) != 0) {
       context_.outbox.peer_messages.emplace_back(
-          peer, AccountReport{context_.accounts->revision, {}, context_.accounts->file_id});
+          peer, AccountReport{accounts_->revision, {}, accounts_->file_id});
     }
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "controller/context.hpp"
+#include "controller/commands/command_parameters.hpp"
+#include "controller/types/context.hpp"
 
 namespace ras {
 
@@ -8,9 +9,12 @@ namespace ras {
 /// while the controllers recover.
 class AccountExchange {
  public:
-  /// Maintains context.accounts.
-  AccountExchange(ControllerContext& context, std::uint32_t controller_count)
-      : context_(context), controller_count_(controller_count) {}
+  using Context = ContextOf<uses::Consensus, uses::Clock, uses::Output>;
+
+  /// Maintains accounts, which must not be null.
+  AccountExchange(const Context& context, std::shared_ptr<const AccountList>& accounts,
+                  std::uint32_t controller_count)
+      : context_(context), accounts_(accounts), controller_count_(controller_count) {}
 
   /// accounts must be of this controller's users file. No effect unless it has a later revision, or
   /// another file_id, than the current list.
@@ -26,9 +30,10 @@ class AccountExchange {
  private:
   void renew_lease(Duration monotonic);
 
-  ControllerContext& context_;
+  Context context_;
+  std::shared_ptr<const AccountList>& accounts_;
   const std::uint32_t controller_count_;
-  RateLimit announcements_{250ms};
+  RateLimit announcements_{CommandParameters::account_announcement_interval};
   // On the monotonic clock. The first lease starts with the process.
   std::optional<Duration> renewed_at_;
   std::optional<Duration> majority_heard_since_;

@@ -2,13 +2,11 @@
 
 // What the outcomes of all kinds of field command are derived from.
 
-#include "controller/context.hpp"
+#include "controller/commands/command_parameters.hpp"
 #include "controller/estimation/state_estimator.hpp"
+#include "controller/types/context.hpp"
 
 namespace ras {
-
-/// Twice a substation's longest interval between repeats of a confirmation.
-inline constexpr Duration confirmation_timeout = 4s;
 
 /// The state of a command that is no longer in progress and has not completed.
 inline CommandState classify_failure(const CommandOutcome& outcome) {
@@ -19,12 +17,12 @@ inline CommandState classify_failure(const CommandOutcome& outcome) {
 }
 
 /// Whether a confirmation of a command since the time may still be on its way.
-inline bool may_still_confirm(const ControllerContext& context, ActuatorId actuator,
-                              TimePoint since, TimePoint now) {
-  const SubstationId substation = get_actuator_substation(context.model, actuator);
+inline bool may_still_confirm(const EstimateContext& context, ActuatorId actuator, TimePoint since,
+                              TimePoint now) {
+  const SubstationId substation = get_actuator_substation(context.get_model(), actuator);
   return !context.estimator.nodes.is_live(substation, now) ||
          context.estimator.nodes.get_resumption_time(substation) >
-             std::max(since, now - confirmation_timeout);
+             std::max(since, now - CommandParameters::confirmation_timeout);
 }
 
 }  // namespace ras

@@ -57,7 +57,7 @@ std::set<FeederId> list_other_trips(const History& history, const ShedDemand& de
 }
 
 /// Removes from an ended manual shed the feeders that a crew or another shed has opened.
-std::vector<FeederId> take_feeders_opened_later(const ControllerContext& context,
+std::vector<FeederId> take_feeders_opened_later(const EstimateContext& context,
                                                 const CommandOutcome& recorded,
                                                 ShedDemand& demand) {
   std::vector<FeederId> feeders;
@@ -91,7 +91,7 @@ bool awaits_confirmation(const ShedDemand& demand, const ShedAccount& account, T
   });
 }
 
-bool may_outcome_change(const ControllerContext& context,
+bool may_outcome_change(const StateContext& context,
                         const std::shared_ptr<const OperatorAction>& action, TimePoint now) {
   const FieldCommand& command = *action->field_command;
   const CommandOutcome& outcome = command.outcome;
@@ -235,8 +235,8 @@ CommandOutcome CommandTracker::assess_functional_test(const OperatorAction& acti
       faults.emplace_back("the loss needs a shed, but the table has no target for it");
     }
   }
-  const DetectionHealth detection = assess_detection(context_.model, field_monitor_.get_health(),
-                                                     action.result.test_event->contingency);
+  const DetectionHealth detection = assess_detection(
+      context_.get_model(), field_monitor_.get_health(), action.result.test_event->contingency);
   if (detection.state == DetectionState::partial) {
     faults.emplace_back("an opening at one end of the line would not be detected");
   }
@@ -245,6 +245,9 @@ CommandOutcome CommandTracker::assess_functional_test(const OperatorAction& acti
   if (unconfirmed_count > 0) {
     outcome.state = faults.empty() ? CommandState::unconfirmed : outcome.state;
     faults.push_back(fmt::format("{} targets are not heard", unconfirmed_count));
+  }
+  if (event && event->is_monitor_only) {
+    faults.emplace_back("monitor-only has blocked the test commands at the substations");
   }
   outcome.message = fmt::format("{}", fmt::join(faults, "; "));
   return outcome;
@@ -279,7 +282,7 @@ void CommandTracker::advance(bool has_pending_order, TimePoint now) {
   }
 }
 
-void add_command_alarms(const ControllerContext& context, std::vector<Alarm>& alarms) {
+void add_command_alarms(const StateContext& context, std::vector<Alarm>& alarms) {
   // A restoration whose feeders a later one has taken over raises no alarm of its own.
   std::vector<std::span<const FeederId>> later_restorations;
   const auto is_taken_over = [&](FeederId feeder) {
@@ -312,7 +315,7 @@ void add_command_alarms(const ControllerContext& context, std::vector<Alarm>& al
     if (!outcome.jammed_feeders.empty()) {
       const auto feeders = make_elements(ElementKind::feeder, outcome.jammed_feeders);
       add_alarm(alarms, alarm_names::breaker_failed, subject,
-                list_first_names(context.model, feeders), feeders);
+                list_first_names(context.get_model(), feeders), feeders);
       alarms.back().is_latched = true;
     }
   }

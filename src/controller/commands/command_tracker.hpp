@@ -1,5 +1,6 @@
 #pragma once
 
+#include "controller/commands/command_parameters.hpp"
 #include "controller/commands/restoration_tracker.hpp"
 
 namespace ras {
@@ -8,7 +9,10 @@ namespace ras {
 /// change of its outcome. Evidence that arrives late corrects an outcome, but `failed` is final.
 class CommandTracker {
  public:
-  CommandTracker(const ControllerContext& context, const EventRegistry& registry,
+  using Context =
+      ContextOf<uses::State, uses::Estimator, uses::Consensus, uses::Output, uses::ColdStart>;
+
+  CommandTracker(const Context& context, const EventRegistry& registry,
                  const FieldMonitor& field_monitor, const RestorationPlanner& restorations,
                  DetailsCache& details_cache)
       : context_(context),
@@ -24,14 +28,14 @@ class CommandTracker {
                                     TimePoint now) const;
   CommandOutcome assess_functional_test(const OperatorAction& action, TimePoint now) const;
 
-  const ControllerContext& context_;
+  Context context_;
   const FieldMonitor& field_monitor_;
   RestorationTracker restorations_;
   DetailsCache& details_cache_;
-  RateLimit checks_{190ms};
+  RateLimit checks_{CommandParameters::outcome_check_interval};
 };
 
 /// command_failed and breaker_failed, for the recent commands whose alarm is not acknowledged.
-void add_command_alarms(const ControllerContext& context, std::vector<Alarm>& alarms);
+void add_command_alarms(const StateContext& context, std::vector<Alarm>& alarms);
 
 }  // namespace ras

@@ -1,11 +1,11 @@
 #include "controller/commands/endorser.hpp"
 
+#include "controller/commands/command_parameters.hpp"
 #include "scheme/protocol/certificates.hpp"
 
 namespace ras {
 namespace {
 
-constexpr Duration endorsement_request_interval = 50ms;
 /// Bounds what a faulty peer can make this controller store. A statement that is dropped here is
 /// requested again when it is needed.
 constexpr std::size_t max_statement_count = 1024;
@@ -96,7 +96,8 @@ void Endorser::advance(TimePoint now) {
   for (auto& [statement, entry] : entries_) {
     // Whoever still needs the signatures asks for them several times in a table's period.
     entry.is_awaited &= monotonic < entry.used_at + timing::table_period;
-    if (entry.is_awaited && monotonic >= entry.sent_at + endorsement_request_interval) {
+    if (entry.is_awaited &&
+        monotonic >= entry.sent_at + CommandParameters::endorsement_request_interval) {
       entry.sent_at = monotonic;
       send_endorsement(Destination::to_controllers(), statement, entry, true);
     }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "controller/context.hpp"
+#include "controller/types/context.hpp"
 
 namespace ras {
 
@@ -13,8 +13,9 @@ using StatementSigner = std::function<Signature(std::uint8_t epoch, ByteView sta
 /// peer together with its acknowledgement. So the leader has a majority's when it commits.
 class Endorser {
  public:
-  Endorser(const ControllerContext& context, std::uint32_t controller_count,
-           StatementSigner sign_statement)
+  using Context = ContextOf<uses::Consensus, uses::Clock, uses::Output>;
+
+  Endorser(const Context& context, std::uint32_t controller_count, StatementSigner sign_statement)
       : context_(context),
         controller_count_(controller_count),
         sign_statement_(std::move(sign_statement)) {}
@@ -53,7 +54,7 @@ class Endorser {
   void send_endorsement(const Destination& destination, const Bytes& statement, Entry& entry,
                         bool is_reply_requested);
 
-  const ControllerContext& context_;
+  Context context_;
   const std::uint32_t controller_count_;
   StatementSigner sign_statement_;
   /// Those of KeyScheme::individual. A peer can send under either during a rotation.

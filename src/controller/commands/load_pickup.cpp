@@ -4,28 +4,25 @@
 #include <numeric>
 #include <ranges>
 
-#include "arming/analysis/surplus_limit.hpp"
+#include "arming/network/surplus_limit.hpp"
 #include "base/time_units.hpp"
+#include "controller/commands/command_parameters.hpp"
 #include "controller/estimation/state_estimator.hpp"
 
 namespace ras {
 namespace {
 
-/// A frequency transducer's filter has passed a change of the slope by then.
-constexpr Duration max_transducer_lag = 700ms;
 /// Earlier steps and losses no longer matter once the frequency stays within this drop.
 constexpr double max_settled_drop_hz = 0.1;
-/// The longest period of a swing between zones.
-constexpr Duration swing_period = 5s;
 /// Measurements that are further from a straight line can hide the effect of a step.
 constexpr double max_steady_residual_hz = 0.04;
 
 /// When the value of any working frequency meter last changed. Absent if none works. A meter's
 /// first value after a restart or a gap counts as a change only with is_first_value_counted.
-std::optional<TimePoint> find_frequency_change_time(const ControllerContext& context,
+std::optional<TimePoint> find_frequency_change_time(const TelemetryContext& context,
                                                     bool is_first_value_counted, TimePoint now) {
   std::optional<TimePoint> changed_at;
-  for (SubstationId id = 0; id < context.model.substations.size(); ++id) {
+  for (SubstationId id = 0; id < context.get_model().substations.size(); ++id) {
     const PointRecord& point = *context.telemetry.find_point({PointKind::frequency, id});
     if (!point.fault && point.value_at >= now - get_max_value_age()) {
       const bool is_counted =
@@ -40,8 +37,9 @@ std::optional<TimePoint> find_frequency_change_time(const ControllerContext& con
 
 /// The latest time at which a shed feeder can have closed before this controller first heard it.
 /// Absent if it is open, or if the controller has seen it close.
-std::optional<TimePoint> find_missed_close_time(const ControllerContext& context, FeederId feeder,
-                                                const ShedLedger::Entry& entry) {
+std::optional<TimePoint> find_missed_close_time(
+    const ContextOf<uses::Estimator, uses::Clock>& context, FeederId feeder,
+    const ShedLedger::Entry& entry) {
   const BreakerPositions& breakers = context.estimator.breakers;
   if (breakers.get_reclose_time(feeder) != TimePoint{} ||
       entry.opened_at >= context.clock.get_start_time() ||
@@ -71,23 +69,24 @@ double get_max_final_drop_hz(const FrequencyModel& frequency) {
 
 /// The snapshot with the worse of its trend and the mean one of a swing's period. A swing or noise
 /// can make the first look like a recovery. Absent if neither shows the latest step reliably.
-std::optional<GridSnapshot> assume_worse_trend(const ControllerContext& context,
+std::optional<GridSnapshot> assume_worse_trend(const TelemetryContext& context,
                                                GridSnapshot snapshot) {
-  const auto fit = context.telemetry.get_frequency_meter().fit_trend(context.model.frequency,
-                                                                     snapshot.time, swing_period);
+  const auto fit = context.telemetry.get_frequency_meter().fit_trend(
+      context.get_model().frequency, snapshot.time, CommandParameters::swing_period);
   if (!fit) {
     return snapshot;
   }
   const auto has_just_closed = [&](FeederId feeder) {
-    return context.estimator.breakers.get_reclose_time(feeder) + max_transducer_lag >
-           snapshot.time - swing_period;
+    return context.estimator.breakers.get_reclose_time(feeder) +
+               CommandParameters::max_transducer_lag >
+           snapshot.time - CommandParameters::swing_period;
   };
   const bool is_unsteady = fit->residual_hz > max_steady_residual_hz;
   if (is_unsteady && std::ranges::any_of(std::views::keys(context.state.get_ledger().get_entries()),
                                          has_just_closed)) {
     return std::nullopt;
   }
-  FrequencyTrend trend = estimate_frequency_trend(context.model, snapshot);
+  FrequencyTrend trend = estimate_frequency_trend(context.get_model(), snapshot);
   trend.drop_hz = std::max(trend.drop_hz, fit->drop_hz);
   trend.drop_rate_hz_per_s = std::max(trend.drop_rate_hz_per_s, fit->drop_rate_hz_per_s);
   if (is_unsteady) {
@@ -100,10 +99,10 @@ std::optional<GridSnapshot> assume_worse_trend(const ControllerContext& context,
 
 }  // namespace
 
-void add_recent_pickup(const ControllerContext& context,
-                       const std::map<FeederId, TimePoint>& possible_closes,
-                       std::span<const double> load_mw, bool is_step_pending,
-                       GridSnapshot& snapshot) {
+void add_recent_pickup(
+    const ContextOf<uses::State, uses::Estimator, uses::Telemetry, uses::Clock>& context,
+    const std::map<FeederId, TimePoint>& possible_closes, std::span<const double> load_mw,
+    bool is_step_pending, GridSnapshot& snapshot) {
   const auto last_change_at = find_frequency_change_time(context, true, snapshot.time);
   const auto observed_change_at = find_frequency_change_time(context, false, snapshot.time);
   const TimePoint measured_from = snapshot.frequency_trend
@@ -121,14 +120,14 @@ void add_recent_pickup(const ControllerContext& context,
             : missed_at.value_or(context.estimator.breakers.get_reclose_time(feeder));
     const std::optional<TimePoint>& changed_at = missed_at ? observed_change_at : last_change_at;
     const double relative_age = std::max(0.0, to_seconds(snapshot.time - closed_at)) /
-                                context.model.frequency.agc_time_constant_s;
+                                context.get_model().frequency.agc_time_constant_s;
     if (relative_age < max_relative_age &&
         (!changed_at || (is_step_pending && *changed_at < closed_at) ||
-         closed_at + max_transducer_lag > measured_from)) {
+         closed_at + CommandParameters::max_transducer_lag > measured_from)) {
       unseen_mw += load_mw[feeder] * std::exp(-relative_age);
     }
   }
-  add_pickup(snapshot.time, unseen_mw, context.model, snapshot);
+  add_pickup(snapshot.time, unseen_mw, context.get_model(), snapshot);
 }
 
 double compute_max_feeder_pickup_mw(const GridModel& model, GridSnapshot snapshot) {
@@ -139,11 +138,11 @@ double compute_max_feeder_pickup_mw(const GridModel& model, GridSnapshot snapsho
   return std::max(present_mw, compute_max_pickup_mw(model, snapshot, max_drop_hz));
 }
 
-std::vector<FeederId> select_pickup_step(const ControllerContext& context,
+std::vector<FeederId> select_pickup_step(const TelemetryContext& context,
                                          std::vector<FeederId> candidates,
                                          std::span<const double> load_mw, double max_feeder_mw,
                                          GridSnapshot& snapshot) {
-  const GridModel& model = context.model;
+  const GridModel& model = context.get_model();
   if (candidates.empty() || (snapshot.has_recent_loss && !snapshot.frequency_trend)) {
     return {};
   }

@@ -3,7 +3,7 @@
 // Restored load lowers the frequency as a loss of supply does. So a restoration closes in steps,
 // each as large as the measured frequency allows.
 
-#include "controller/context.hpp"
+#include "controller/types/context.hpp"
 
 namespace ras {
 
@@ -11,10 +11,10 @@ namespace ras {
 /// possible_closes has the latest time at which each of its feeders can have closed unseen, and
 /// load_mw is by feeder. With is_step_pending, meters that have not moved since a close may be
 /// frozen, and do not show it; the ledger then also supplies the closes from before a restart.
-void add_recent_pickup(const ControllerContext& context,
-                       const std::map<FeederId, TimePoint>& possible_closes,
-                       std::span<const double> load_mw, bool is_step_pending,
-                       GridSnapshot& snapshot);
+void add_recent_pickup(
+    const ContextOf<uses::State, uses::Estimator, uses::Telemetry, uses::Clock>& context,
+    const std::map<FeederId, TimePoint>& possible_closes, std::span<const double> load_mw,
+    bool is_step_pending, GridSnapshot& snapshot);
 
 /// The pickup that one feeder may have in a step of its own, once the frequency has recovered.
 double compute_max_feeder_pickup_mw(const GridModel& model, GridSnapshot snapshot);
@@ -22,7 +22,7 @@ double compute_max_feeder_pickup_mw(const GridModel& model, GridSnapshot snapsho
 /// Returns those candidates that can close together, in ascending order, and adds their load to
 /// the snapshot as a recent loss. A candidate of max_feeder_mw or more is a forced one: it closes
 /// alone, once the frequency has settled.
-std::vector<FeederId> select_pickup_step(const ControllerContext& context,
+std::vector<FeederId> select_pickup_step(const TelemetryContext& context,
                                          std::vector<FeederId> candidates,
                                          std::span<const double> load_mw, double max_feeder_mw,
                                          GridSnapshot& snapshot);

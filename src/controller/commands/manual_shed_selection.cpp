@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "arming/analysis/surplus_limit.hpp"
+#include "arming/network/surplus_limit.hpp"
 #include "arming/optimization/makeup.hpp"
 #include "controller/state/committed_table.hpp"
 

@@ -3,8 +3,8 @@
 // All that the operator API needs from a running controller. Any thread may call any function,
 // and no caller can delay the controller: it only ever exchanges pointers with them.
 
-#include "controller/controller_view.hpp"
-#include "controller/feed.hpp"
+#include "controller/types/controller_view.hpp"
+#include "controller/types/feed.hpp"
 
 namespace ras {
 

@@ -1,5 +1,6 @@
 #include "controller/commands/order_batch.hpp"
 
+#include "controller/commands/command_parameters.hpp"
 #include "scheme/protocol/certificates.hpp"
 
 namespace ras {
@@ -76,7 +77,7 @@ OrderBatch make_trip_batch(const GridModel& model, const TripOrder& order) {
                              items, order.unit_order);
 }
 
-void add_close_batches(const ControllerContext& context, const TableId& table,
+void add_close_batches(const StateContext& context, const TableId& table,
                        std::span<const FeederId> reclosing_feeders,
                        const std::map<FeederId, const FieldCommand*>& owners,
                        CloseBatches& batches) {
@@ -90,13 +91,15 @@ void add_close_batches(const ControllerContext& context, const TableId& table,
   }
   for (const auto& [command, command_items] : items) {
     batches[{table, command->id}] = split_by_substation(
-        context.model,
+        context.get_model(),
         {.action = BreakerAction::close,
          .cause = TripCause::manual,
          .issued_at = command->decided_at,
-         .expires_at = table.snapshot_time + timing::table_life + close_order_life,
+         .expires_at =
+             table.snapshot_time + timing::table_life + CommandParameters::close_order_life,
          .table = table,
-         .min_frequency_hz = static_cast<float>(context.model.frequency.get_first_stage_hz())},
+         .min_frequency_hz =
+             static_cast<float>(context.get_model().frequency.get_first_stage_hz())},
         command_items);
   }
 }

@@ -18,7 +18,7 @@ using CloseBatches = std::map<std::pair<TableId, std::uint64_t>, OrderBatch>;
 /// order is not empty, and its actuators are in the model.
 OrderBatch make_trip_batch(const GridModel& model, const TripOrder& order);
 /// Adds a batch for each restoration that owns some of the table's reclosing_feeders.
-void add_close_batches(const ControllerContext& context, const TableId& table,
+void add_close_batches(const StateContext& context, const TableId& table,
                        std::span<const FeederId> reclosing_feeders,
                        const std::map<FeederId, const FieldCommand*>& owners,
                        CloseBatches& batches);

@@ -3,8 +3,9 @@
 #include <set>
 
 #include "controller/backup_shed/shed_demand.hpp"
+#include "controller/commands/command_parameters.hpp"
 #include "controller/estimation/state_estimator.hpp"
-#include "controller/ticks.hpp"
+#include "controller/types/ticks.hpp"
 #include "grid/detector_sites.hpp"
 #include "scheme/protocol/certificates.hpp"
 #include "scheme/protocol/timing.hpp"
@@ -14,9 +15,6 @@ namespace {
 
 /// Each order is signed, so a round over a thousand substations is spread over several ticks.
 constexpr std::size_t max_orders_per_tick = 48;
-constexpr Duration trip_follower_delay = 600ms;
-/// A step must have closed by the next snapshot, even if the leader cannot reach its substation.
-constexpr Duration step_follower_delay = 150ms;
 
 std::set<NodeId> list_notified_detectors(const GridModel& model, const BreakerOrder& order) {
   std::set<NodeId> detectors;
@@ -40,7 +38,7 @@ void OrderDispatcher::endorse_command(const LogCommand& command, TimePoint now) 
                           [&](ActuatorId actuator) {
                             return context_.telemetry.find_point(get_point(actuator)) != nullptr;
                           })) {
-    endorser_.endorse(make_trip_batch(context_.model, *order).statement, now);
+    endorser_.endorse(make_trip_batch(context_.get_model(), *order).statement, now);
   }
 }
 
@@ -116,9 +114,9 @@ void OrderDispatcher::queue_trip_orders(TimePoint now) {
     if (now >= order.expires_at || order.is_empty()) {
       continue;
     }
-    const OrderBatch batch = make_trip_batch(context_.model, order);
+    const OrderBatch batch = make_trip_batch(context_.get_model(), order);
     endorser_.endorse(batch.statement, now);
-    if (!has_started(order.issued_at, trip_follower_delay, now) ||
+    if (!has_started(order.issued_at, CommandParameters::trip_follower_delay, now) ||
         !is_order_needed(context_, order, now)) {
       continue;
     }
@@ -164,7 +162,7 @@ void OrderDispatcher::queue_unit_parts(const OrderBatch& batch, TimePoint now) {
     } else {
       part.certificate.reset();
     }
-    for (const NodeId detector : list_notified_detectors(context_.model, part)) {
+    for (const NodeId detector : list_notified_detectors(context_.get_model(), part)) {
       queue_.push_back({Destination::to_node(detector), part});
     }
     // A detector that has missed the order reports a loss, for which load is shed.
@@ -218,7 +216,7 @@ void OrderDispatcher::queue_close_orders(TimePoint now) {
     // substation has heard any event on that table.
     const TimePoint due_at = table->image.header.activation_time + timing::arrival_bound;
     is_expedited_ = is_expedited_ || (now < due_at && due_at < now + ticks::slow);
-    return now >= due_at && has_started(due_at, step_follower_delay, now);
+    return now >= due_at && has_started(due_at, CommandParameters::step_follower_delay, now);
   };
   // This runs on every tick until a table is due, and listing the feeders takes milliseconds.
   const History& history = context_.get_history();
@@ -236,7 +234,7 @@ void OrderDispatcher::queue_close_orders(TimePoint now) {
     close_rounds_.restart(now);
     for (std::size_t index = first_index; index < queue_.size(); ++index) {
       auto& order = std::get<BreakerOrder>(queue_[index].message);
-      order.expires_at = now + close_order_life;
+      order.expires_at = now + CommandParameters::close_order_life;
       order.latest_loss_at = registry_.get_latest_loss_time(now);
       for (const FeederId feeder : order.feeders) {
         close_orders_[feeder] = now;
@@ -247,7 +245,7 @@ void OrderDispatcher::queue_close_orders(TimePoint now) {
 
 void OrderDispatcher::queue_withdrawals(TimePoint now) {
   std::erase_if(close_orders_, [&](const auto& item) {
-    return std::chrono::abs(now - item.second) > close_order_life ||
+    return std::chrono::abs(now - item.second) > CommandParameters::close_order_life ||
            context_.estimator.breakers.was_closed_since(item.first, item.second);
   });
   const auto pending = restorations_.list_pending_feeders(now);
@@ -255,7 +253,7 @@ void OrderDispatcher::queue_withdrawals(TimePoint now) {
   std::erase_if(close_orders_, [&](const auto& item) {
     const bool is_withdrawn = !pending.contains(item.first);
     if (is_withdrawn) {
-      substations.insert(context_.model.get_feeder_substation(item.first));
+      substations.insert(context_.get_model().get_feeder_substation(item.first));
     }
     return is_withdrawn;
   });
@@ -265,7 +263,7 @@ void OrderDispatcher::queue_withdrawals(TimePoint now) {
                       BreakerOrder{.action = BreakerAction::close,
                                    .cause = TripCause::manual,
                                    .issued_at = now,
-                                   .expires_at = now + close_order_life - 1us}});
+                                   .expires_at = now + CommandParameters::close_order_life - 1us}});
   }
 }
 
@@ -299,7 +297,7 @@ void OrderDispatcher::send_test_order(TimePoint now) {
     return;
   }
   for (const std::uint32_t site :
-       list_contingency_sites(context_.model.contingencies[test.event.contingency])) {
+       list_contingency_sites(context_.get_model().contingencies[test.event.contingency])) {
     for (const std::uint32_t detector : {2 * site, 2 * site + 1}) {
       context_.outbox.messages.push_back({Destination::to_node({Role::detector, detector}), test});
     }

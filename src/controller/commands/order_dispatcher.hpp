@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "controller/commands/command_parameters.hpp"
 #include "controller/commands/endorser.hpp"
 #include "controller/commands/order_batch.hpp"
 #include "controller/commands/restoration_planner.hpp"
@@ -13,7 +14,10 @@ namespace ras {
 /// reach a substation that the leader cannot.
 class OrderDispatcher {
  public:
-  OrderDispatcher(const ControllerContext& context, const EventRegistry& registry,
+  using Context = ContextOf<uses::State, uses::Estimator, uses::Telemetry, uses::Consensus,
+                            uses::Output, uses::ColdStart>;
+
+  OrderDispatcher(const Context& context, const EventRegistry& registry,
                   const RestorationPlanner& restorations, DetailsCache& details_cache,
                   Endorser& endorser, raft::Node& raft)
       : context_(context),
@@ -57,7 +61,7 @@ class OrderDispatcher {
   /// Returns whether it did.
   bool queue_batch(const OrderBatch& batch, std::vector<FeederId> feeders, TimePoint now);
 
-  const ControllerContext& context_;
+  Context context_;
   const EventRegistry& registry_;
   const RestorationPlanner& restorations_;
   DetailsCache& details_cache_;
@@ -72,9 +76,9 @@ class OrderDispatcher {
   std::map<FeederId, TimePoint> close_orders_;
   /// By statement: when each recent order with units was first sent.
   std::map<Bytes, TimePoint> announced_orders_;
-  RateLimit trip_rounds_{250ms};
-  RateLimit close_rounds_{250ms};
-  RateLimit withdrawal_rounds_{100ms};
+  RateLimit trip_rounds_{CommandParameters::trip_round_interval};
+  RateLimit close_rounds_{CommandParameters::close_round_interval};
+  RateLimit withdrawal_rounds_{CommandParameters::withdrawal_round_interval};
   bool is_expedited_ = false;
 };
 

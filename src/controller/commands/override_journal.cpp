@@ -4,7 +4,7 @@
 
 namespace ras {
 
-OverrideJournal::OverrideJournal(const ControllerContext& context, RequestForwarder& forwarder,
+OverrideJournal::OverrideJournal(const Context& context, RequestForwarder& forwarder,
                                  raft::Node& raft)
     : context_(context), forwarder_(forwarder), raft_(raft) {
   if (auto stored = decode<std::vector<OperatorRequest>>(raft_.get_host_state())) {

@@ -8,7 +8,9 @@ namespace ras {
 /// while there is no leader, so nothing else would record them after a restart.
 class OverrideJournal {
  public:
-  OverrideJournal(const ControllerContext& context, RequestForwarder& forwarder, raft::Node& raft);
+  using Context = ContextOf<uses::State, uses::Consensus>;
+
+  OverrideJournal(const Context& context, RequestForwarder& forwarder, raft::Node& raft);
 
   bool has_request(std::string_view request_id) const;
   /// The request is answered once it is on disk, or once the disk has failed.
@@ -21,7 +23,7 @@ class OverrideJournal {
   void advance();
 
  private:
-  const ControllerContext& context_;
+  Context context_;
   RequestForwarder& forwarder_;
   raft::Node& raft_;
   std::vector<OperatorRequest> requests_;

@@ -3,27 +3,24 @@
 #include <cmath>
 
 #include "base/time_units.hpp"
+#include "controller/commands/command_parameters.hpp"
 #include "controller/estimation/state_estimator.hpp"
 
 namespace ras {
 namespace {
 
 constexpr double max_cold_load_factor = 3;
-constexpr Duration diversity_time_constant = 4min;
-/// A reclosed feeder has regained its diversity by then.
-constexpr Duration max_pickup_duration = 1h;
-constexpr Duration peak_period = 12h;
 
 }  // namespace
 
 double compute_cold_load_factor(Duration outage) {
   const double relative_outage =
-      std::max(0.0, to_seconds(outage)) / to_seconds(diversity_time_constant);
+      std::max(0.0, to_seconds(outage)) / to_seconds(CommandParameters::diversity_time_constant);
   return max_cold_load_factor - (max_cold_load_factor - 1) * std::exp(-relative_outage);
 }
 
-void PickupBounds::record_loads(const ControllerContext& context, const GridSnapshot& snapshot) {
-  if (std::chrono::abs(snapshot.time - period_started_at_) >= peak_period) {
+void PickupBounds::record_loads(const EstimateContext& context, const GridSnapshot& snapshot) {
+  if (std::chrono::abs(snapshot.time - period_started_at_) >= CommandParameters::peak_period) {
     previous_peak_mw_ = std::exchange(peak_mw_, {});
     period_started_at_ = snapshot.time;
   }
@@ -33,14 +30,15 @@ void PickupBounds::record_loads(const ControllerContext& context, const GridSnap
     const PointState& state = snapshot.feeders[feeder];
     if (state.is_closed && state.is_trusted && state.mw > peak_mw_[feeder]) {
       const TimePoint reclosed_at = context.estimator.breakers.get_reclose_time(feeder);
-      if (reclosed_at == TimePoint{} || snapshot.time > reclosed_at + max_pickup_duration) {
+      if (reclosed_at == TimePoint{} ||
+          snapshot.time > reclosed_at + CommandParameters::max_pickup_duration) {
         peak_mw_[feeder] = state.mw;
       }
     }
   }
 }
 
-void PickupBounds::raise_to_bounds(const ControllerContext& context, const GridSnapshot& snapshot,
+void PickupBounds::raise_to_bounds(const StateContext& context, const GridSnapshot& snapshot,
                                    std::span<double> load_mw) const {
   for (const auto& [feeder, entry] : context.state.get_ledger().get_entries()) {
     const PointState& state = snapshot.feeders[feeder];

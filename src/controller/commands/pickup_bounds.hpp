@@ -4,7 +4,7 @@
 // cold-load factor. Thermostatic loads lose their diversity during an outage, so the factor grows
 // with its duration.
 
-#include "controller/context.hpp"
+#include "controller/types/context.hpp"
 
 namespace ras {
 
@@ -15,10 +15,10 @@ class PickupBounds {
  public:
   /// Remembers the highest loads of the last 12 to 24 hours. Those that follow a reclose are left
   /// out, since they include a cold-load pickup.
-  void record_loads(const ControllerContext& context, const GridSnapshot& snapshot);
+  void record_loads(const EstimateContext& context, const GridSnapshot& snapshot);
   /// Raises load_mw, the expected load by feeder, to the bound for each feeder of the ledger.
   /// PointState::max_mw counts as a recorded load.
-  void raise_to_bounds(const ControllerContext& context, const GridSnapshot& snapshot,
+  void raise_to_bounds(const StateContext& context, const GridSnapshot& snapshot,
                        std::span<double> load_mw) const;
 
  private:

@@ -14,17 +14,6 @@ namespace {
 /// A share of the rating. A smaller rise of an overloaded branch's flow blocks no reclose.
 constexpr double min_flow_increase = 0.005;
 
-double compute_reserve_mw(const GridModel& model, const OperatingPoint& point) {
-  double reserve_mw = 0;
-  for (std::size_t unit = 0; unit < model.generators.size(); ++unit) {
-    // A unit without participation, such as a scheduled import, picks up no load.
-    if (point.topology.generators[unit] && model.generators[unit].participation > 0) {
-      reserve_mw += std::max(0.0, model.generators[unit].capacity_mw - point.generator_mw[unit]);
-    }
-  }
-  return reserve_mw;
-}
-
 /// Ignores an element that both the first model and the current one have out of service.
 template <typename Element>
 bool has_outage(const std::vector<bool>& is_in_service, const std::vector<Element>& current,
@@ -54,6 +43,17 @@ bool has_uncovered_partial_loss(const GridModel& model, const History& history,
 }
 
 }  // namespace
+
+double compute_reserve_mw(const GridModel& model, const OperatingPoint& point) {
+  double reserve_mw = 0;
+  for (std::size_t unit = 0; unit < model.generators.size(); ++unit) {
+    // A unit without participation, such as a scheduled import, picks up no load.
+    if (point.topology.generators[unit] && model.generators[unit].participation > 0) {
+      reserve_mw += std::max(0.0, model.generators[unit].capacity_mw - point.generator_mw[unit]);
+    }
+  }
+  return reserve_mw;
+}
 
 GridSnapshot open_idle_supplies(const GridModel& model, const History& history,
                                 GridSnapshot snapshot, bool has_unstored_loss) {

@@ -5,6 +5,11 @@
 
 namespace ras {
 
+struct OperatingPoint;
+
+/// What the units that pick up load can still supply.
+double compute_reserve_mw(const GridModel& model, const OperatingPoint& point);
+
 /// Returns the snapshot with each supply open that has had a loss and carries almost nothing. Its
 /// breaker can be closed while its far end is open or its converter is blocked. With
 /// has_unstored_loss, here and below, every contingency counts as having had an event.

@@ -4,6 +4,7 @@
 
 #include "base/errors.hpp"
 #include "controller/backup_shed/shed_state.hpp"
+#include "controller/commands/command_parameters.hpp"
 #include "controller/commands/manual_shed_selection.hpp"
 #include "controller/commands/restoration_decision.hpp"
 #include "controller/upgrade/upgrade_coordinator.hpp"
@@ -14,8 +15,6 @@ namespace {
 
 constexpr std::size_t max_name_size = 256;
 constexpr std::size_t max_comment_size = 2048;
-/// The substations report on a test well within this time of its detection.
-constexpr Duration test_duration = 500ms;
 
 void check_text(std::string_view field, const std::string& text, std::size_t min_size,
                 std::size_t max_size) {
@@ -49,28 +48,29 @@ CommandResult decide_cancellation(const History& history, std::uint64_t command_
              : refuse(fmt::format("command {} has ended, and gives no more orders", command_id));
 }
 
-CommandResult decide_clearance(const ControllerContext& context,
-                               const ClearBreakerFailures& clearance) {
+CommandResult decide_clearance(const StateContext& context, const ClearBreakerFailures& clearance) {
   const BreakerFailures failures = context.state.list_breaker_failures();
   for (const ActuatorId actuator : clearance.actuators) {
     if (!failures.contains(actuator)) {
-      return refuse(fmt::format(
-          "{} ({}) has no breaker failure; nothing was cleared", to_string(actuator),
-          actuator.is_unit()
-              ? context.model.substations[get_actuator_substation(context.model, actuator)].name
-              : context.model.feeders[actuator.index].name));
+      return refuse(
+          fmt::format("{} ({}) has no breaker failure; nothing was cleared", to_string(actuator),
+                      actuator.is_unit()
+                          ? context.get_model()
+                                .substations[get_actuator_substation(context.get_model(), actuator)]
+                                .name
+                          : context.get_model().feeders[actuator.index].name));
     }
   }
   return {};
 }
 
-CommandResult decide_functional_test(const ControllerContext& context, TimePoint now) {
+CommandResult decide_functional_test(const StateContext& context, TimePoint now) {
   const TestOrder& running = context.state.get_orders().test;
   const auto has_ended = [&](const auto& action) {
     return action->result.test_event == running.event && action->field_command &&
            action->field_command->outcome.state != CommandState::in_progress;
   };
-  return now < running.detected_at + test_duration &&
+  return now < running.detected_at + CommandParameters::test_duration &&
                  std::ranges::none_of(context.get_history().actions, has_ended)
              ? refuse(fmt::format("functional test {} is still running", to_string(running.event)))
              : CommandResult{};
@@ -111,8 +111,10 @@ void validate_request(const GridModel& model, const OperatorRequest& request) {
   }
 }
 
-CommandResult decide_request(const ControllerContext& context, const EventRegistry& registry,
-                             const OperatorRequest& request, TimePoint now) {
+CommandResult decide_request(
+    const ContextOf<uses::State, uses::Estimator, uses::Telemetry, uses::Accounts, uses::Upgrade,
+                    uses::ColdStart>& context,
+    const EventRegistry& registry, const OperatorRequest& request, TimePoint now) {
   if (const auto* const rejection = std::get_if<RejectCommand>(&request.command)) {
     return refuse(rejection->message);
   }
@@ -124,7 +126,7 @@ CommandResult decide_request(const ControllerContext& context, const EventRegist
   }
   try {
     // The accepting controller may have had another model.
-    validate_request(context.model, request);
+    validate_request(context.get_model(), request);
   } catch (const InputError& error) {
     return {CommandStatus::invalid, error.what()};
   }
@@ -143,6 +145,10 @@ CommandResult decide_request(const ControllerContext& context, const EventRegist
   if (shed == nullptr && restoration == nullptr && !is_test) {
     return {};
   }
+  const bool is_monitor_only = context.get_history().is_monitor_only();
+  if (is_monitor_only && restoration != nullptr) {
+    return refuse("the scheme is monitor-only, and closes no breaker");
+  }
   const TablePointer active = context.get_history().find_active_table(now);
   if (!active || now > active->image.id.snapshot_time + timing::table_life) {
     return refuse("no version is active");
@@ -150,9 +156,14 @@ CommandResult decide_request(const ControllerContext& context, const EventRegist
   CommandResult result =
       is_test ? decide_functional_test(context, now)
       : shed != nullptr
-          ? select_manual_shed(context.model, context.get_history().settings.back()->settings,
+          ? select_manual_shed(context.get_model(), context.get_history().settings.back()->settings,
                                *active, take_shed_snapshot(context, registry, now), *shed)
           : decide_restoration(context, registry, *restoration, request.attribution.time, now);
+  if (is_monitor_only && shed != nullptr && result.status == CommandStatus::committed) {
+    return refuse(
+        fmt::format("the scheme is monitor-only; it would have opened {} feeders with {:.1f} MW",
+                    result.feeders.size(), result.load_mw));
+  }
   result.command_id = context.state.get_orders().command_count + 1;
   return result;
 }

@@ -9,7 +9,9 @@ void validate_request(const GridModel& model, const OperatorRequest& request);
 
 /// The leader's decision on a valid request. If the status is committed, the request is to be
 /// proposed with this result; ReplicatedState then checks the settings revision.
-CommandResult decide_request(const ControllerContext& context, const EventRegistry& registry,
-                             const OperatorRequest& request, TimePoint now);
+CommandResult decide_request(
+    const ContextOf<uses::State, uses::Estimator, uses::Telemetry, uses::Accounts, uses::Upgrade,
+                    uses::ColdStart>& context,
+    const EventRegistry& registry, const OperatorRequest& request, TimePoint now);
 
 }  // namespace ras

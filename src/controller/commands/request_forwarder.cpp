@@ -1,5 +1,6 @@
 #include "controller/commands/request_forwarder.hpp"
 
+#include "controller/commands/command_parameters.hpp"
 #include "controller/commands/request_decision.hpp"
 #include "controller/state/model_history.hpp"
 
@@ -7,8 +8,6 @@ namespace ras {
 namespace {
 
 constexpr std::size_t max_pending_count = 256;
-/// A longer time between two ticks is a pause, and its backlog is read within a quarter of it.
-constexpr Duration min_pause = 1s;
 
 RequestAnswer make_unavailable(const OperatorRequest& request, std::string message) {
   return {request.request_id, {CommandStatus::unavailable, std::move(message)}};
@@ -17,10 +16,10 @@ RequestAnswer make_unavailable(const OperatorRequest& request, std::string messa
 }  // namespace
 
 TimePoint RequestForwarder::get_earliest_send_time(TimePoint now) const {
-  if (advanced_at_ < now - min_pause) {
+  if (advanced_at_ < now - CommandParameters::min_pause) {
     return advanced_at_;
   }
-  return std::chrono::abs(now - resumed_at_) < min_pause / 4 ? paused_at_ : now;
+  return std::chrono::abs(now - resumed_at_) < CommandParameters::min_pause / 4 ? paused_at_ : now;
 }
 
 std::optional<CommandResult> RequestForwarder::find_result(const OperatorRequest& request) const {
@@ -69,7 +68,8 @@ void RequestForwarder::handle_answer(const RequestAnswer& answer) {
 }
 
 void RequestForwarder::advance(TimePoint now) {
-  if (const TimePoint previous = std::exchange(advanced_at_, now); previous < now - min_pause) {
+  if (const TimePoint previous = std::exchange(advanced_at_, now);
+      previous < now - CommandParameters::min_pause) {
     paused_at_ = previous;
     resumed_at_ = now;
   }
@@ -82,7 +82,8 @@ void RequestForwarder::advance(TimePoint now) {
     }
     if (result) {
       add_answer({request.request_id, *result});
-    } else if (std::chrono::abs(now - *submission.submitted_at) >= timeout) {
+    } else if (std::chrono::abs(now - *submission.submitted_at) >=
+               CommandParameters::request_timeout) {
       add_answer(make_unavailable(request,
                                   "no leader decided the request in time, so its outcome is "
                                   "unknown; repeat it with the same request ID"));
@@ -118,7 +119,8 @@ void RequestForwarder::decide_next_request(TimePoint now) {
   // A late copy of a request that has been answered as unavailable must not act much later.
   const bool has_taken_effect = std::holds_alternative<OverrideRecovery>(request.command) ||
                                 std::holds_alternative<EndSession>(request.command);
-  if ((!has_taken_effect && now > request.attribution.time + timeout) || find_result(request)) {
+  if ((!has_taken_effect && now > request.attribution.time + CommandParameters::request_timeout) ||
+      find_result(request)) {
     return;
   }
   const auto refusal = proposed_refusals_.find(request.request_id);

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "controller/commands/command_parameters.hpp"
 #include "controller/tracking/event_registry.hpp"
 
 namespace ras {
@@ -15,9 +16,10 @@ namespace ras {
 /// time, each on the state that the one before has left.
 class RequestForwarder {
  public:
-  static constexpr Duration timeout = 5s;
+  using Context = ContextOf<uses::State, uses::Estimator, uses::Telemetry, uses::Consensus,
+                            uses::Output, uses::Accounts, uses::Upgrade, uses::ColdStart>;
 
-  RequestForwarder(const ControllerContext& context, const EventRegistry& registry)
+  RequestForwarder(const Context& context, const EventRegistry& registry)
       : context_(context), registry_(registry) {}
 
   /// The earliest time at which a request that is read now can have been sent: it may have waited
@@ -41,13 +43,13 @@ class RequestForwarder {
     OperatorRequest request;
     /// Absent for record_request.
     std::optional<TimePoint> submitted_at;
-    RateLimit repeats{500ms};
+    RateLimit repeats{CommandParameters::request_repeat_interval};
   };
 
   std::optional<CommandResult> find_result(const OperatorRequest& request) const;
   void decide_next_request(TimePoint now);
 
-  const ControllerContext& context_;
+  Context context_;
   const EventRegistry& registry_;
   std::vector<Submission> submissions_;
   std::vector<RequestAnswer> answers_;
@@ -56,7 +58,7 @@ class RequestForwarder {
   std::optional<std::string> proposed_id_;
   /// By request ID, until they are applied. A later copy of such a request is refused too.
   std::map<std::string, CommandResult> proposed_refusals_;
-  RateLimit proposal_timeout_{timeout};
+  RateLimit proposal_timeout_{CommandParameters::request_timeout};
   TimePoint advanced_at_ = no_deadline;
   TimePoint paused_at_{};
   TimePoint resumed_at_{};

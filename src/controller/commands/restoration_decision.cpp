@@ -4,6 +4,7 @@
 
 #include "base/errors.hpp"
 #include "controller/alarms/alarm_conditions.hpp"
+#include "controller/backup_shed/backup_shed_parameters.hpp"
 #include "controller/backup_shed/shed_state.hpp"
 #include "controller/commands/standing_restorations.hpp"
 #include "controller/estimation/state_estimator.hpp"
@@ -14,11 +15,12 @@ namespace {
 
 std::vector<FeederId> list_named_feeders(const RestoreFeeders& restoration) {
   const auto confirmed = std::views::keys(restoration.confirmed_openings);
-  return unite_feeders(std::vector(confirmed.begin(), confirmed.end()), restoration.forced_feeders);
+  return unite_feeders(std::vector(confirmed.begin(), confirmed.end()),
+                       unite_feeders(restoration.forced_feeders, restoration.selected_feeders));
 }
 
 /// Whether there is an event or a shed that the operator cannot have seen.
-bool is_restoration_outdated(const ControllerContext& context, const EventRegistry& registry,
+bool is_restoration_outdated(const StateContext& context, const EventRegistry& registry,
                              const RestoreFeeders& restoration, TimePoint requested_at,
                              TimePoint now) {
   const StandingOrders& orders = context.state.get_orders();
@@ -30,18 +32,19 @@ bool is_restoration_outdated(const ControllerContext& context, const EventRegist
 }
 
 /// Why no restoration can start now.
-std::optional<std::string> find_open_disturbance(const ControllerContext& context,
+std::optional<std::string> find_open_disturbance(const TelemetryContext& context,
                                                  const EventRegistry& registry, TimePoint now) {
-  if (now < registry.get_latest_loss_time(now) + restoration_delay) {
+  if (now < registry.get_latest_loss_time(now) + BackupShedParameters::restoration_delay) {
     return "the episode is open: its latest event is still being shed";
   }
   if (std::ranges::any_of(context.state.get_orders().trips,
                           [&](const TripOrder& order) { return now < order.expires_at; })) {
     return "a make-up or a manual shed is still being carried out";
   }
-  const FrequencyModel& frequency = context.model.frequency;
+  const FrequencyModel& frequency = context.get_model().frequency;
   if (context.telemetry.get_frequency_meter().find_time_below(
-          frequency, frequency.get_first_stage_hz(), now - restoration_delay, now)) {
+          frequency, frequency.get_first_stage_hz(), now - BackupShedParameters::restoration_delay,
+          now)) {
     return fmt::format("the frequency has been below {} Hz within the last second",
                        frequency.get_first_stage_hz());
   }
@@ -66,11 +69,14 @@ void exclude_feeders(const GridModel& model, std::span<const FeederId> feeders,
 
 void validate_named_feeders(const GridModel& model, const RestoreFeeders& restoration) {
   if (restoration.has_named_feeders() && restoration.zone) {
-    throw InputError("zone cannot be combined with confirmed_openings or forced_feeders");
+    throw InputError(
+        "zone cannot be combined with confirmed_openings or forced_feeders, or with feeders");
   }
-  if (std::ranges::adjacent_find(restoration.forced_feeders, std::greater_equal{}) !=
-      restoration.forced_feeders.end()) {
-    throw InputError("forced_feeders must be in ascending order, with no repeats");
+  for (const auto& [name, feeders] : {std::pair("forced_feeders", &restoration.forced_feeders),
+                                      std::pair("feeders", &restoration.selected_feeders)}) {
+    if (std::ranges::adjacent_find(*feeders, std::greater_equal{}) != feeders->end()) {
+      throw InputError("{} must be in ascending order, with no repeats", name);
+    }
   }
   for (const FeederId feeder : list_named_feeders(restoration)) {
     if (feeder >= model.feeders.size()) {
@@ -79,16 +85,17 @@ void validate_named_feeders(const GridModel& model, const RestoreFeeders& restor
   }
 }
 
-CommandResult decide_restoration(const ControllerContext& context, const EventRegistry& registry,
-                                 const RestoreFeeders& restoration, TimePoint requested_at,
-                                 TimePoint now) {
+CommandResult decide_restoration(
+    const ContextOf<uses::State, uses::Estimator, uses::Telemetry, uses::ColdStart>& context,
+    const EventRegistry& registry, const RestoreFeeders& restoration, TimePoint requested_at,
+    TimePoint now) {
   if (is_restoration_outdated(context, registry, restoration, requested_at, now)) {
     return {CommandStatus::refused, std::string(outdated_restoration_message)};
   }
   if (auto disturbance = find_open_disturbance(context, registry, now)) {
     return {CommandStatus::refused, std::move(*disturbance)};
   }
-  const GridModel& model = context.model;
+  const GridModel& model = context.get_model();
   const ShedLedger& ledger = context.state.get_ledger();
   CommandResult result{.feeders = ledger.get_shed_feeders(),
                        .shed_revision = context.state.get_orders().shed_revision};

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "controller/context.hpp"
 #include "controller/tracking/event_registry.hpp"
+#include "controller/types/context.hpp"
 
 namespace ras {
 
@@ -9,8 +9,9 @@ namespace ras {
 void validate_named_feeders(const GridModel& model, const RestoreFeeders& restoration);
 
 /// The leader's refusal of a valid restoration, or the feeders that it is to close.
-CommandResult decide_restoration(const ControllerContext& context, const EventRegistry& registry,
-                                 const RestoreFeeders& restoration, TimePoint requested_at,
-                                 TimePoint now);
+CommandResult decide_restoration(
+    const ContextOf<uses::State, uses::Estimator, uses::Telemetry, uses::ColdStart>& context,
+    const EventRegistry& registry, const RestoreFeeders& restoration, TimePoint requested_at,
+    TimePoint now);
 
 }  // namespace ras

@@ -41,7 +41,7 @@ CloseStatus RestorationPlanner::classify_feeder(const FieldCommand& command,
   }
   const ShedLedger::Entry& entry = found->second;
   const Heartbeat& heartbeat = field_monitor_.get_health()
-                                   .substations[context_.model.get_feeder_substation(feeder)]
+                                   .substations[context_.get_model().get_feeder_substation(feeder)]
                                    .heartbeat;
   if (was_inhibited_since(context_.get_history(), feeder, command.decided_at) ||
       context_.estimator.breakers.was_closed_since(feeder, command.decided_at) ||
@@ -103,7 +103,7 @@ void RestorationPlanner::record_recloses(const Listing& listing,
 }
 
 void RestorationPlanner::adopt_model() {
-  estimator_.adopt_model(context_.model);
+  estimator_.adopt_model(context_.get_model());
 }
 
 void RestorationPlanner::update_unconfirmed_feeders() {
@@ -121,7 +121,7 @@ void RestorationPlanner::update_unconfirmed_feeders() {
     const TimePoint ended_at =
         std::min(listing.activation_time + timing::table_period,
                  loss != events.end() ? loss->detected_at + timing::arrival_bound : no_deadline);
-    return ended_at < listing.activation_time || context_.model.feeders[feeder].is_retired ||
+    return ended_at < listing.activation_time || context_.get_model().feeders[feeder].is_retired ||
            context_.estimator.breakers.is_shown_closed(feeder, listing.activation_time) ||
            context_.estimator.breakers.is_shown_open(feeder, ended_at + timing::breaker_time);
   });
@@ -149,7 +149,7 @@ GridSnapshot RestorationPlanner::add_reported_loads(GridSnapshot snapshot) const
 }
 
 void RestorationPlanner::select_reclosing_feeders(const Owners& pending, GridSnapshot& snapshot) {
-  const GridModel& model = context_.model;
+  const GridModel& model = context_.get_model();
   std::map<std::uint64_t, std::vector<FeederId>> restorations;
   const Islands islands = pending.empty() ? Islands{} : find_snapshot_islands(model, snapshot);
   for (const auto& [feeder, command] : pending) {
@@ -224,7 +224,7 @@ void RestorationPlanner::limit_to_pickup_step(const Owners& pending,
   if (planned_step != nullptr) {
     candidates = intersect_feeders(candidates, *planned_step);
   }
-  const double max_feeder_mw = compute_max_feeder_pickup_mw(context_.model, snapshot);
+  const double max_feeder_mw = compute_max_feeder_pickup_mw(context_.get_model(), snapshot);
   std::erase_if(candidates, [&](FeederId feeder) {
     const FieldCommand& command = *pending.at(feeder);
     const bool is_refused = load_mw[feeder] >= max_feeder_mw &&
@@ -243,7 +243,7 @@ void RestorationPlanner::limit_to_pickup_step(const Owners& pending,
   if (!is_grid_intact_ && !snapshot.reclosing_feeders.empty()) {
     GridSnapshot restored = before;
     estimator_.apply_reclose(snapshot.reclosing_feeders, restored);
-    if (const auto violation = find_reclose_violation(context_.model, before, restored)) {
+    if (const auto violation = find_reclose_violation(context_.get_model(), before, restored)) {
       for (const FeederId feeder : snapshot.reclosing_feeders) {
         holds_[pending.at(feeder)->id] = "its next step is held: " + *violation;
       }
@@ -260,7 +260,7 @@ GridSnapshot RestorationPlanner::take_planned_snapshot(TimePoint now,
   GridSnapshot snapshot = context_.estimator.take_snapshot(now);
   estimator_.record_loads(add_reported_loads(snapshot));
   pickup_bounds_.record_loads(context_, snapshot);
-  infer_silent_recloses(context_.model, snapshot);
+  infer_silent_recloses(context_.get_model(), snapshot);
   add_shed_state(context_, registry_, snapshot);
   auto earlier_holds = std::exchange(holds_, {});
   const Owners pending = list_pending_feeders(now);

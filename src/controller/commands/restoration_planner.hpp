@@ -11,7 +11,7 @@
 #include "controller/alarms/field_monitor.hpp"
 #include "controller/commands/pickup_bounds.hpp"
 #include "controller/commands/standing_restorations.hpp"
-#include "controller/tables/details_cache.hpp"
+#include "controller/state/details_cache.hpp"
 #include "controller/tracking/opening_reports.hpp"
 
 namespace ras {
@@ -27,6 +27,9 @@ enum class CloseStatus : std::uint8_t {
 
 class RestorationPlanner {
  public:
+  using Context =
+      ContextOf<uses::State, uses::Estimator, uses::Telemetry, uses::Clock, uses::ColdStart>;
+
   /// The feeders of one restoration that close at the activation of one table.
   struct Reclose {
     TablePointer table;
@@ -41,7 +44,7 @@ class RestorationPlanner {
     TimePoint activation_time{};
   };
 
-  RestorationPlanner(const ControllerContext& context, const EventRegistry& registry,
+  RestorationPlanner(const Context& context, const EventRegistry& registry,
                      const FieldMonitor& field_monitor, const OpeningReports& reports,
                      DetailsCache& details_cache)
       : context_(context),
@@ -49,7 +52,7 @@ class RestorationPlanner {
         field_monitor_(field_monitor),
         reports_(reports),
         details_cache_(details_cache),
-        estimator_(context.model) {}
+        estimator_(context.get_model()) {}
 
   /// The grid that the next table must secure: the measured one, after the pending restorations.
   /// To review a computed table, planned_step is its reclosing feeders, and no step exceeds them.
@@ -83,7 +86,7 @@ class RestorationPlanner {
   /// Brings unconfirmed_ up to date with the committed tables and the telemetry.
   void update_unconfirmed_feeders();
 
-  const ControllerContext& context_;
+  Context context_;
   const EventRegistry& registry_;
   const FieldMonitor& field_monitor_;
   const OpeningReports& reports_;

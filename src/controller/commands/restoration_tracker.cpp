@@ -6,20 +6,17 @@
 
 #include "controller/alarms/alarm_conditions.hpp"
 #include "controller/commands/command_evidence.hpp"
+#include "controller/commands/command_parameters.hpp"
 #include "controller/estimation/state_estimator.hpp"
 #include "controller/state/feeder_set.hpp"
 
 namespace ras {
 namespace {
 
-/// A follower has applied a commit, or has stopped giving orders, within this time.
-constexpr Duration max_follower_lag = 500ms;
-/// A closed feeder waits this long for a valid measurement of its load.
-constexpr Duration meter_timeout = 10s;
-
 /// From the last close order until its breaker command has been withdrawn.
 Duration get_order_effect_time() {
-  return max_follower_lag + close_order_life + timing::event_life;
+  return CommandParameters::max_follower_lag + CommandParameters::close_order_life +
+         timing::event_life;
 }
 
 /// The feeders that a restoration after the command lists.
@@ -64,9 +61,10 @@ bool RestorationTracker::add_closed_feeder(const FieldCommand& command, FeederId
     return false;
   }
   CommandOutcome& outcome = assessment.outcome;
-  const bool is_meter_awaited = !breakers.is_load_valid(feeder) && !assessment.stop_reason &&
-                                outcome.state == CommandState::in_progress &&
-                                now < std::max(reclosed_at, command.decided_at) + meter_timeout;
+  const bool is_meter_awaited =
+      !breakers.is_load_valid(feeder) && !assessment.stop_reason &&
+      outcome.state == CommandState::in_progress &&
+      now < std::max(reclosed_at, command.decided_at) + CommandParameters::meter_timeout;
   // A later restoration lists only feeders that were not known to have closed by then.
   if (is_meter_awaited || std::ranges::binary_search(assessment.later_feeders, feeder)) {
     outcome.unconfirmed_feeders.push_back(feeder);
@@ -93,7 +91,7 @@ void RestorationTracker::add_open_feeder(const FieldCommand& command, FeederId f
   }
   const bool is_unreported =
       status == CloseStatus::unreported &&
-      (now < command.decided_at + confirmation_timeout ||
+      (now < command.decided_at + CommandParameters::confirmation_timeout ||
        may_still_confirm(context_, feeder, TimePoint{}, now) ||
        !context_.estimator.breakers.is_shown_open(feeder, now - get_max_value_age()));
   if (!is_unreported && context_.estimator.breakers.is_shown_open(feeder, settled_at) &&
@@ -144,7 +142,7 @@ void RestorationTracker::set_state(const OperatorAction& action, TimePoint now,
     if (!feeders->empty()) {
       append_sentence(outcome.message,
                       fmt::format("{}: {}", text,
-                                  list_first_names(context_.model,
+                                  list_first_names(context_.get_model(),
                                                    make_elements(ElementKind::feeder, *feeders))));
     }
   }

@@ -10,7 +10,9 @@ namespace ras {
 /// has expired. No order follows that report; see standing_restorations.hpp.
 class RestorationTracker {
  public:
-  RestorationTracker(const ControllerContext& context, const EventRegistry& registry,
+  using Context = ContextOf<uses::State, uses::Estimator, uses::ColdStart>;
+
+  RestorationTracker(const Context& context, const EventRegistry& registry,
                      const RestorationPlanner& planner)
       : context_(context), registry_(registry), planner_(planner) {}
 
@@ -29,7 +31,7 @@ class RestorationTracker {
                        Assessment& assessment);
   void set_state(const OperatorAction& action, TimePoint now, Assessment& assessment) const;
 
-  const ControllerContext& context_;
+  Context context_;
   const EventRegistry& registry_;
   const RestorationPlanner& planner_;
   /// By command in progress and feeder: the latest time at which a close order can have been sent.

@@ -4,6 +4,7 @@
 
 #include "controller/backup_shed/shed_state.hpp"
 #include "controller/state/feeder_set.hpp"
+#include "scheme/protocol/balance_step.hpp"
 
 namespace ras {
 namespace {
@@ -21,17 +22,35 @@ bool has_later_manual_shed(const History& history, const FieldCommand& restorati
   return false;
 }
 
+/// Whether a loss is too recent for the restoration to apply to it. A supply's recovery is no loss:
+/// it leaves more room for the restoration.
+bool has_later_loss(const StateContext& context, const EventRegistry& registry,
+                    const FieldCommand& command, TimePoint now) {
+  // An event that is further ahead was detected on a wrong clock.
+  const auto is_loss = [&](const EventRecord& event) {
+    return !event.id.is_test && !event.is_disarmed && !is_surplus_step(event) &&
+           event.detected_at <= now + timing::table_life;
+  };
+  const auto is_later_loss = [&](const EventRecord& event) {
+    return is_loss(event) && !is_restoration_after(command.decided_at, event.detected_at);
+  };
+  auto stored = context.get_history().events | std::views::reverse |
+                std::views::transform(&StoredEvent::record) | std::views::filter(is_loss);
+  return std::ranges::any_of(registry.get_log().get_events(), is_later_loss) ||
+         (!stored.empty() && is_later_loss(stored.front()));
+}
+
 }  // namespace
 
-bool has_uncommitted_loss(const ControllerContext& context, const EventRegistry& registry) {
+bool has_uncommitted_loss(const StateContext& context, const EventRegistry& registry) {
   return std::ranges::any_of(registry.get_log().get_events(), [&](const EventRecord& event) {
     return !event.is_disarmed && !context.get_history().find_event(event.id);
   });
 }
 
-std::optional<std::string_view> find_stop_reason(const ControllerContext& context,
-                                                 const EventRegistry& registry,
-                                                 const FieldCommand& command, TimePoint now) {
+std::optional<std::string_view> find_stop_reason(
+    const ContextOf<uses::State, uses::ColdStart>& context, const EventRegistry& registry,
+    const FieldCommand& command, TimePoint now) {
   const StandingOrders& orders = context.state.get_orders();
   if (command.cancelled_at) {
     return "an operator has cancelled the restoration";
@@ -40,7 +59,7 @@ std::optional<std::string_view> find_stop_reason(const ControllerContext& contex
     return "a step of the time has ended the restoration";
   }
   if (command.id <= orders.cancelled_command_count ||
-      !is_restoration_after(command.decided_at, registry.get_latest_loss_time(now))) {
+      has_later_loss(context, registry, command, now)) {
     return "a new event has ended the restoration";
   }
   if (has_later_manual_shed(context.get_history(), command)) {
@@ -61,9 +80,9 @@ std::optional<std::string_view> find_stop_reason(const ControllerContext& contex
   return std::nullopt;
 }
 
-std::map<FeederId, const FieldCommand*> list_owned_feeders(const ControllerContext& context,
-                                                           const EventRegistry& registry,
-                                                           TimePoint now) {
+std::map<FeederId, const FieldCommand*> list_owned_feeders(
+    const ContextOf<uses::State, uses::ColdStart>& context, const EventRegistry& registry,
+    TimePoint now) {
   std::map<FeederId, const FieldCommand*> owners;
   const auto& entries = context.state.get_ledger().get_entries();
   for (const auto& action : context.get_history().actions) {

@@ -10,25 +10,22 @@
 // A cancel is known only from the log, and a controller cannot tell an old disk from a current one.
 // So a restoration stands only while some controller has been running ever since its commit.
 
-#include "controller/context.hpp"
 #include "controller/tracking/event_registry.hpp"
+#include "controller/types/context.hpp"
 
 namespace ras {
 
-/// A close order that is delayed or replayed beyond this time is void.
-inline constexpr Duration close_order_life = 1s;
-
 /// Whether the controller knows a loss of an armed contingency that the history lacks.
-bool has_uncommitted_loss(const ControllerContext& context, const EventRegistry& registry);
+bool has_uncommitted_loss(const StateContext& context, const EventRegistry& registry);
 
 /// Why the restoration gives no more orders, whatever its outcome. Absent while it may.
-std::optional<std::string_view> find_stop_reason(const ControllerContext& context,
-                                                 const EventRegistry& registry,
-                                                 const FieldCommand& command, TimePoint now);
+std::optional<std::string_view> find_stop_reason(
+    const ContextOf<uses::State, uses::ColdStart>& context, const EventRegistry& registry,
+    const FieldCommand& command, TimePoint now);
 
 /// The owner of each owned feeder. The pointers are valid until the replicated state changes.
-std::map<FeederId, const FieldCommand*> list_owned_feeders(const ControllerContext& context,
-                                                           const EventRegistry& registry,
-                                                           TimePoint now);
+std::map<FeederId, const FieldCommand*> list_owned_feeders(
+    const ContextOf<uses::State, uses::ColdStart>& context, const EventRegistry& registry,
+    TimePoint now);
 
 }  // namespace ras

@@ -7,13 +7,13 @@
 #include "base/codec.hpp"
 #include "base/errors.hpp"
 #include "base/files.hpp"
+#include "controller/daemon/controller_daemon_parameters.hpp"
 #include "scheme/protocol/digest.hpp"
 
 namespace ras {
 namespace {
 
 constexpr std::uint8_t format_version = 1;
-constexpr Duration file_poll_interval = 100ms;
 
 /// Has no file_id if the file is invalid, which the API logs.
 AccountList load_configured_accounts(const std::filesystem::path& users_path) {
@@ -78,7 +78,8 @@ std::jthread start_account_watcher(const ControllerConfig& config, const Operato
           add_list(std::move(accounts));
         }
       }
-      timer.wait_for(lock, stop, file_poll_interval, [] { return false; });
+      timer.wait_for(lock, stop, ControllerDaemonParameters::users_file_poll_interval,
+                     [] { return false; });
       try {
         const auto newest = service.get_view()->accounts;
         if (newest != stored &&

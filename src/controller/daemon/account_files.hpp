@@ -3,8 +3,8 @@
 #include <functional>
 #include <thread>
 
-#include "admin/config/controller_config.hpp"
 #include "base/log.hpp"
+#include "config/controller_config.hpp"
 #include "controller/commands/operator_service.hpp"
 
 namespace ras {

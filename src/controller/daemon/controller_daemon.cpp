@@ -3,11 +3,13 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
-#include "admin/config/file_names.hpp"
 #include "base/errors.hpp"
+#include "base/parallel_for.hpp"
 #include "base/scheduling.hpp"
+#include "config/file_names.hpp"
 #include "controller/daemon/account_files.hpp"
 #include "controller/daemon/archive_files.hpp"
+#include "controller/daemon/controller_daemon_parameters.hpp"
 #include "controller/daemon/controller_files.hpp"
 #include "controller/daemon/controller_log.hpp"
 #include "field/daemon/daemon_program.hpp"
@@ -17,18 +19,31 @@
 namespace ras {
 namespace {
 
-constexpr Duration statistics_interval = 1s;
-/// Telemetry is stored at least this often, so that no batch is long.
-constexpr Duration telemetry_interval = 10ms;
 constexpr unsigned max_computation_thread_count = 16;
 /// Added to the nice value of the threads that compute tables.
 constexpr int table_nice_increment = 5;
 /// The AC check must not take a processor from a table.
 constexpr int ac_check_nice_increment = 15;
 
+void set_worker_priority(bool is_background) {
+  lower_thread_priority(is_background ? ac_check_nice_increment : table_nice_increment);
+  if (is_background) {
+    mark_background_thread();
+  }
+}
+
 std::size_t get_computation_thread_count() {
-  return std::clamp(static_cast<unsigned>(count_usable_cores()) / 2, 1U,
-                    max_computation_thread_count);
+  // One processor is left for the main loop, and more on a large host.
+  const auto core_count = static_cast<unsigned>(count_usable_cores());
+  return std::clamp(core_count - std::max(1U, core_count / 8), 1U, max_computation_thread_count);
+}
+
+ComputationResult run_computation(const Computation& computation) {
+  std::optional<ForegroundScope> foreground;
+  if (computation.kind == ComputationKind::table) {
+    foreground.emplace(timing::table_period * 3 / 4);
+  }
+  return computation.run(get_computation_thread_count());
 }
 
 }  // namespace
@@ -69,10 +84,8 @@ ControllerDaemon::ControllerDaemon(std::filesystem::path config_path,
   for (std::size_t kind = 0; kind < workers_.size(); ++kind) {
     workers_[kind].emplace(2);
     if (static_cast<ComputationKind>(kind) != ComputationKind::makeup) {
-      const int increment = is_background_kind(static_cast<ComputationKind>(kind))
-                                ? ac_check_nice_increment
-                                : table_nice_increment;
-      RAS_CHECK(workers_[kind]->try_submit([=] { lower_thread_priority(increment); }),
+      const bool is_background = is_background_kind(static_cast<ComputationKind>(kind));
+      RAS_CHECK(workers_[kind]->try_submit([=] { set_worker_priority(is_background); }),
                 "worker {} is full", kind);
     }
   }
@@ -119,21 +132,23 @@ void ControllerDaemon::run() {
   const std::jthread watchdog = start_service_watchdog(loop_);
   minimize_timer_slack();
   log_.write("started", {{"is_realtime", request_realtime_priority(report_path_priority)}});
-  Duration statistics_due_at = read_monotonic_clock() + statistics_interval;
+  Duration statistics_due_at =
+      read_monotonic_clock() + ControllerDaemonParameters::statistics_interval;
   for (Duration started_at = read_monotonic_clock(); !loop_.is_stopped() && !find_store_fault();) {
     mailbox_.run_calls();
     store_telemetry(read_monotonic_clock());
     const Duration monotonic = read_monotonic_clock();
     execute_output(controller_.take_output(monotonic), monotonic);
     if (monotonic >= statistics_due_at) {
-      statistics_due_at = monotonic + statistics_interval;
+      statistics_due_at = monotonic + ControllerDaemonParameters::statistics_interval;
       const ClockReading clocks = read_clocks();
       controller_.observe_wall_clock(clocks.monotonic, clocks.wall);
       log_statistics();
     }
     const Duration finished_at = read_monotonic_clock();
     longest_cycle_ = std::max(longest_cycle_, finished_at - started_at);
-    const Duration deadline = std::min(controller_.get_deadline(), monotonic + telemetry_interval);
+    const Duration deadline = std::min(controller_.get_deadline(),
+                                       monotonic + ControllerDaemonParameters::telemetry_interval);
     loop_.run_once(deadline);
     // A cycle counts from when it was due, so that datagrams and a late wake-up are included.
     started_at = std::min(read_monotonic_clock(), std::max(deadline, finished_at));
@@ -173,7 +188,7 @@ void ControllerDaemon::handle_signal(int signal) {
   }
   try {
     reload_keys_and_routes(config_path_, config_);
-    wan_.replace_routes(config_.wan);
+    sender_.replace_routes(config_.wan);
     authenticator_ = Authenticator(self_, config_.keys);
     ingest_.replace_keys(config_.keys);
     announce_configuration();
@@ -229,10 +244,7 @@ void ControllerDaemon::execute_output(ControllerOutput output, Duration monotoni
   if (output.write) {
     store_writer_.submit_write(std::move(*output.write));
   }
-  for (const OutgoingMessage& outgoing : output.messages) {
-    authenticator_.seal(outgoing.destination, outgoing.message, datagram_);
-    wan_.send_message(outgoing, datagram_);
-  }
+  sender_.send_messages(std::move(output.messages), authenticator_);
   controller_.set_send_failure_count(wan_.get_send_failure_count());
   for (Computation& computation : output.computations) {
     start_computation(std::move(computation));
@@ -246,10 +258,10 @@ void ControllerDaemon::execute_output(ControllerOutput output, Duration monotoni
 void ControllerDaemon::start_computation(Computation computation) {
   const auto kind = static_cast<std::size_t>(computation.kind);
   const bool is_queued =
-      workers_.at(kind)->try_submit([this, run = std::move(computation.run)]() mutable {
-        ComputationResult result = run(get_computation_thread_count());
+      workers_.at(kind)->try_submit([this, job = std::move(computation)]() mutable {
+        ComputationResult result = run_computation(job);
         // The inputs return too, so that the thread that allocated them frees them.
-        mailbox_.post([this, result = std::move(result), inputs = std::move(run)]() mutable {
+        mailbox_.post([this, result = std::move(result), inputs = std::move(job)]() mutable {
           controller_.handle_computation_result(std::move(result), read_monotonic_clock());
         });
       });

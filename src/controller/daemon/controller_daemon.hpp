@@ -1,8 +1,9 @@
 #pragma once
 
-#include "admin/config/controller_config.hpp"
-#include "admin/config/identity_files.hpp"
 #include "base/log.hpp"
+#include "config/controller_config.hpp"
+#include "config/identity_files.hpp"
+#include "controller/daemon/message_sender.hpp"
 #include "controller/daemon/operator_gateway.hpp"
 #include "controller/daemon/telemetry_ingest.hpp"
 #include "controller/ems/ems_client.hpp"
@@ -20,8 +21,8 @@ struct StoreFault {
 /// The shell of a Controller: its sockets, threads and disk.
 ///
 /// The thread that calls run owns the state machine, and serves protection traffic first.
-/// Telemetry decoding, computations, disk writes, the log and the API have threads of their own,
-/// so that none of them can delay a report.
+/// Telemetry decoding, bursts of sends, computations, disk writes, the log and the API have threads
+/// of their own, so that none of them can delay a report.
 class ControllerDaemon {
  public:
   /// Throws InputError for invalid files, and std::system_error if a socket cannot be opened.
@@ -63,7 +64,6 @@ class ControllerDaemon {
   OperatorGateway gateway_;
   /// Opened after the disk has been read, so that no backlog collects meanwhile.
   Wan wan_;
-  Bytes datagram_;
   TelemetryBatch telemetry_;
   std::optional<std::string> last_write_error_;
   std::optional<std::string> last_archive_error_;
@@ -72,6 +72,7 @@ class ControllerDaemon {
   std::atomic<bool> has_pending_ems_report_ = false;
 
   // Last, so that their threads end before the members that they use are destroyed.
+  MessageSender sender_{wan_};
   TelemetryIngest ingest_;
   std::unique_ptr<ems::Client> ems_client_;
   StoreWriter store_writer_;

@@ -3,10 +3,10 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
-#include "admin/config/file_names.hpp"
 #include "arming/reporting/computed_image.hpp"
 #include "base/errors.hpp"
 #include "base/files.hpp"
+#include "config/file_names.hpp"
 #include "controller/daemon/first_model.hpp"
 #include "field/daemon/daemon_program.hpp"
 #include "grid/grid_file.hpp"

@@ -15,7 +15,9 @@ struct MilestoneWriter {
   void operator()(const VersionPushed& pushed) const {
     log.write("version_pushed",
               {{"version", pushed.version},
-               {"activation_time_us", pushed.activation_time.time_since_epoch().count()}});
+               {"activation_time_us", pushed.activation_time.time_since_epoch().count()},
+               {"snapshot_time_us", pushed.snapshot_time.time_since_epoch().count()},
+               {"settings_revision", pushed.settings_revision}});
   }
   void operator()(const BecameLeader& leader) const {
     log.write("leader", {{"term", leader.term}});

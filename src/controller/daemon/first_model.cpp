@@ -2,13 +2,13 @@
 
 #include <fstream>
 
-#include "admin/config/data_directory.hpp"
-#include "admin/config/file_names.hpp"
-#include "admin/config/first_feeders.hpp"
-#include "admin/config/key_files.hpp"
 #include "base/csv/csv_table.hpp"
 #include "base/errors.hpp"
 #include "base/files.hpp"
+#include "config/data_directory.hpp"
+#include "config/file_names.hpp"
+#include "config/first_feeders.hpp"
+#include "config/key_files.hpp"
 #include "grid/change/model_merge.hpp"
 #include "grid/grid_file.hpp"
 #include "raft/storage/raft_store.hpp"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "admin/config/controller_config.hpp"
+#include "config/controller_config.hpp"
 #include "grid/grid_model.hpp"
 
 namespace ras {

@@ -1,11 +1,10 @@
 #include "controller/daemon/operator_gateway.hpp"
 
+#include "controller/commands/command_parameters.hpp"
+#include "controller/daemon/controller_daemon_parameters.hpp"
+
 namespace ras {
-namespace {
-
-constexpr Duration view_interval = 50ms;
-
-}  // namespace
+namespace {}  // namespace
 
 OperatorGateway::OperatorGateway(Controller& controller, Mailbox& mailbox, std::uint64_t stream_id)
     : controller_(controller), mailbox_(mailbox), feed_(stream_id) {
@@ -32,7 +31,7 @@ CommandResult OperatorGateway::execute_request(OperatorRequest request) {
     controller_.submit_request(request, read_monotonic_clock());
   });
   // The controller answers within its own timeout, unless it is stopping.
-  if (result.wait_for(RequestForwarder::timeout + 1s) != std::future_status::ready) {
+  if (result.wait_for(CommandParameters::request_timeout + 1s) != std::future_status::ready) {
     return {CommandStatus::unavailable, "the controller did not answer"};
   }
   return result.get();
@@ -71,7 +70,7 @@ void OperatorGateway::publish_answers(const std::vector<RequestAnswer>& answers,
 }
 
 void OperatorGateway::publish_view(Duration monotonic) {
-  view_due_at_ = monotonic + view_interval;
+  view_due_at_ = monotonic + ControllerDaemonParameters::view_interval;
   auto view = controller_.take_view(monotonic);
   std::unique_lock lock(mutex_);
   view_.swap(view);

@@ -4,12 +4,11 @@
 
 #include <algorithm>
 
+#include "controller/daemon/controller_daemon_parameters.hpp"
+
 namespace ras {
 namespace {
 
-/// Sleeping between polls collects datagrams into batches; a wake-up for each would cost more
-/// than its decoding.
-constexpr Duration poll_interval = 2ms;
 /// Storing this many takes the controller's thread about 10 ms.
 constexpr std::size_t max_pending_sample_count = 250'000;
 constexpr std::size_t max_datagrams_per_exchange = 2048;
@@ -68,7 +67,7 @@ void TelemetryIngest::receive_plane(const std::stop_token& stop, Planes plane) {
       authenticator = Authenticator(self_, *keys);
     }
     if (polled_count == 0) {
-      std::this_thread::sleep_for(poll_interval);
+      std::this_thread::sleep_for(ControllerDaemonParameters::telemetry_poll_interval);
     }
   }
 }

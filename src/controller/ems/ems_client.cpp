@@ -5,16 +5,13 @@
 
 #include <nlohmann/json.hpp>
 
+#include "controller/ems/ems_parameters.hpp"
 #include "net/transport/socket_address.hpp"
 
 namespace ras::ems {
 namespace {
 
 constexpr int poll_timeout_ms = 50;
-/// As often as a substation's node reports.
-constexpr Duration report_interval = 250ms;
-constexpr Duration connection_retry_delay = 1s;
-constexpr Duration connection_timeout = 5s;
 constexpr std::size_t read_size = 65'536;
 
 std::string describe_error(int number) {
@@ -54,7 +51,7 @@ void Client::run_loop(const std::stop_token& stop) {
       send_output(server, now);
     }
     if (now >= report_due_at) {
-      report_due_at = now + report_interval;
+      report_due_at = now + EmsParameters::report_interval;
       handle_report_(servers_.make_report(now));
     }
   }
@@ -67,7 +64,7 @@ void Client::start_connection(std::size_t server, Duration now) {
   }
   connection.socket =
       FileDescriptor(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  connection.due_at = now + connection_timeout;
+  connection.due_at = now + EmsParameters::connection_timeout;
   const int descriptor = connection.socket.get();
   const int enabled = 1;
   const sockaddr_in address = to_socket_address(config_.servers[server]);
@@ -119,7 +116,7 @@ void Client::send_output(std::size_t server, Duration now) {
 void Client::close_connection(std::size_t server, const std::string& reason, Duration now) {
   Connection& connection = connections_[server];
   connection.socket = FileDescriptor();
-  connection.due_at = now + connection_retry_delay;
+  connection.due_at = now + EmsParameters::connection_retry_delay;
   servers_.handle_disconnection(server, reason);
   if (std::exchange(connection.logged_reason, reason) != reason) {
     log_.write("ems_disconnected",

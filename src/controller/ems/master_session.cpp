@@ -1,12 +1,13 @@
 #include "controller/ems/master_session.hpp"
 
+#include "controller/ems/ems_parameters.hpp"
+
 namespace ras::ems {
 namespace {
 
 using iec104::Cause;
 
 constexpr std::uint8_t end_of_initialization_type = 70;
-constexpr Duration interrogation_retry_delay = 5s;
 
 /// Values are current only as far as the server is heard, so an idle link is tested often.
 iec104::LinkParameters make_link_parameters(const Config& config) {
@@ -61,7 +62,7 @@ void MasterSession::handle_interrogation_reply(const iec104::AsduHeader& header,
   }
   if (header.is_negative || header.cause >= Cause::unknown_type) {
     refused_addresses_.insert(header.common_address);
-    round_due_at_ = std::min(round_due_at_, now + interrogation_retry_delay);
+    round_due_at_ = std::min(round_due_at_, now + EmsParameters::interrogation_retry_delay);
     interrogation_.reset();
   } else {
     refused_addresses_.erase(header.common_address);

@@ -4,11 +4,11 @@
 #include <ctime>
 #include <limits>
 
+#include "controller/ems/ems_parameters.hpp"
+
 namespace ras::ems {
 namespace {
 
-/// Between the clock of a time tag and the host's.
-constexpr Duration max_clock_error = 500ms;
 /// In multiples of Config::max_delay. A server that is late throughout sends another late value
 /// within this time, so no interrogation can pass off its values as current.
 constexpr int late_period_count = 3;
@@ -71,7 +71,8 @@ void PointValues::store_object(std::uint16_t common_address, const iec104::Monit
   if (object.time_tag && config_->time_tag_zone != TimeTagZone::ignored) {
     const Duration age = wall - convert_time_tag(*object.time_tag, config_->time_tag_zone);
     value.late_until = {};
-    if (age < -max_clock_error || age > config_->max_delay + max_clock_error) {
+    if (age < -EmsParameters::max_clock_error ||
+        age > config_->max_delay + EmsParameters::max_clock_error) {
       refresh_at_ = value.late_until = now + late_period_count * config_->max_delay;
     }
   }

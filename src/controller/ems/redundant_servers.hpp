@@ -8,7 +8,7 @@
 // Invariant: a report is dated no later than the server can have known the state of the grid.
 
 #include "controller/ems/master_session.hpp"
-#include "controller/ems_report.hpp"
+#include "controller/types/ems_report.hpp"
 
 namespace ras::ems {
 

@@ -57,9 +57,9 @@ void ReadingComparison::estimate_trends(const GridModel& model) {
   pickup_mw_per_participation = get_median(std::move(pickups));
 }
 
-AreaBalancer::AreaBalancer(const ControllerContext& context)
-    : context_(context), equipment_(context.model.substations.size()) {
-  const GridModel& model = context.model;
+AreaBalancer::AreaBalancer(const Context& context)
+    : context_(context), equipment_(context.get_model().substations.size()) {
+  const GridModel& model = context.get_model();
   for (std::uint32_t index = 0; index < model.branches.size(); ++index) {
     const SubstationId from = model.buses[model.branches[index].from_bus].substation;
     const SubstationId to = model.buses[model.branches[index].to_bus].substation;
@@ -118,7 +118,7 @@ void AreaBalancer::measure_equipment(const Equipment& equipment,
     double change_mw = comparison.get_change_mw(point);
     if (std::isnan(change_mw)) {
       const double load_mw =
-          comparison.get_baseline_mw(point, context_.model.feeders[feeder].load_mw);
+          comparison.get_baseline_mw(point, context_.get_model().feeders[feeder].load_mw);
       // The load of a feeder that has closed since the baseline is not known.
       change_mw = load_mw == 0 && context_.estimator.breakers.get_reclose_time(feeder) >
                                       comparison.before.taken_at
@@ -130,7 +130,7 @@ void AreaBalancer::measure_equipment(const Equipment& equipment,
     area.unexplained_shed_mw += change_mw;
   }
   for (const std::uint32_t index : equipment.generators) {
-    const Generator& generator = context_.model.generators[index];
+    const Generator& generator = context_.get_model().generators[index];
     const PointId point{PointKind::generator, index};
     double change_mw = comparison.get_change_mw(point);
     if (std::isnan(change_mw)) {

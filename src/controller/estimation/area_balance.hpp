@@ -14,7 +14,7 @@
 #include <cmath>
 #include <set>
 
-#include "controller/context.hpp"
+#include "controller/types/context.hpp"
 
 namespace ras {
 
@@ -67,7 +67,9 @@ struct AreaBalance {
 
 class AreaBalancer {
  public:
-  explicit AreaBalancer(const ControllerContext& context);
+  using Context = ContextOf<uses::State, uses::Estimator, uses::Telemetry>;
+
+  explicit AreaBalancer(const Context& context);
 
   /// The balance of the smallest area around the substation whose border is measured.
   AreaBalance measure_area(SubstationId start, const ReadingComparison& comparison) const;
@@ -87,7 +89,7 @@ class AreaBalancer {
   void measure_equipment(const Equipment& equipment, const ReadingComparison& comparison,
                          AreaBalance& area) const;
 
-  const ControllerContext& context_;
+  Context context_;
   /// Indexed by SubstationId.
   std::vector<Equipment> equipment_;
 };

@@ -81,11 +81,26 @@ bool ElementEstimator::has_returned(const EventRecord& event) const {
          std::ranges::any_of(bays, shows_return);
 }
 
+bool ElementEstimator::has_relay_power_again(const EventRecord& event) const {
+  const PointRecord& relays = get_relays(event.id.contingency);
+  const float lost_mw = std::abs(static_cast<float>(event.power_kw.value_or(0))) / 1000;
+  // The sample is dated by the last switching, so a detector that missed the loss has an older one.
+  return get_step_kind(event) == StepKind::opening && lost_mw > 0 && relays.is_closed &&
+         !relays.fault && relays.measured_at >= event.detected_at &&
+         relays.changed_at > event.detected_at + timing::loss_window &&
+         std::abs(relays.value) > EstimatorParameters::max_idle_share * lost_mw;
+}
+
 ElementState ElementEstimator::estimate_loss(const EventRecord& event, TimePoint now) const {
   if (has_later_return(event) || has_returned(event)) {
     return ElementState::returned;
   }
-  const TimePoint current_since = std::max(event.detected_at, now - get_max_value_age());
+  const bool has_relay_power = has_relay_power_again(event);
+  // A sample that was sent before the relays' return does not contradict it.
+  const TimePoint switched_at =
+      has_relay_power ? get_relays(event.id.contingency).measured_at + timing::event_life
+                      : event.detected_at;
+  const TimePoint current_since = std::max(switched_at, now - get_max_value_age());
   const auto shows_outage = [&](const PointRecord* bay) {
     // A device repeats an unchanged open position with its first time.
     const TimePoint measured_at = !bay->is_closed && !bay->fault ? bay->received_at : bay->value_at;
@@ -94,9 +109,10 @@ ElementState ElementEstimator::estimate_loss(const EventRecord& event, TimePoint
             std::abs(bay->value) <= EstimatorParameters::max_idle_share * bay->scale);
   };
   const ContingencyId id = event.id.contingency;
-  return std::ranges::any_of(get_bays(id), shows_outage) || is_reported_open(id, current_since)
-             ? ElementState::out
-             : ElementState::unknown;
+  if (std::ranges::any_of(get_bays(id), shows_outage) || is_reported_open(id, current_since)) {
+    return ElementState::out;
+  }
+  return has_relay_power ? ElementState::returned : ElementState::unknown;
 }
 
 bool ElementEstimator::is_measured_open(ContingencyId contingency) const {

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "controller/estimation/element_state.hpp"
 #include "controller/estimation/node_liveness.hpp"
 #include "controller/state/history.hpp"
+#include "controller/types/element_state.hpp"
 
 namespace ras {
 
@@ -33,6 +33,8 @@ class ElementEstimator {
   bool is_supply(ContingencyId contingency) const;
   bool has_later_return(const EventRecord& event) const;
   bool has_returned(const EventRecord& event) const;
+  /// The only evidence of a return while the element's substation is silent.
+  bool has_relay_power_again(const EventRecord& event) const;
 
   const EstimatorParameters& parameters_;
   const TelemetryStore& telemetry_;

@@ -4,7 +4,6 @@
 #include <ranges>
 #include <set>
 
-#include "base/reconstruct.hpp"
 #include "base/time_units.hpp"
 #include "controller/estimation/state_estimator.hpp"
 #include "controller/state/feeder_set.hpp"
@@ -30,11 +29,11 @@ Duration get_max_baseline_age() {
 
 /// The most load that a restoration can have closed in the area unseen since the time. It would
 /// hide as much of a shed.
-double compute_max_reclosed_mw(const ControllerContext& context, const AreaBalance& area,
+double compute_max_reclosed_mw(const TelemetryContext& context, const AreaBalance& area,
                                TimePoint since, TimePoint now) {
   std::vector<FeederId> unseen_feeders;
   for (const auto& [feeder, entry] : context.state.get_ledger().get_entries()) {
-    const SubstationId substation = context.model.get_feeder_substation(feeder);
+    const SubstationId substation = context.get_model().get_feeder_substation(feeder);
     if (entry.is_shed() && !context.estimator.breakers.is_closed(feeder) &&
         area.substations.contains(substation) &&
         (!context.estimator.nodes.is_live(substation, now) ||
@@ -55,7 +54,7 @@ double compute_max_reclosed_mw(const ControllerContext& context, const AreaBalan
     for (const FeederId feeder : intersect_feeders(unseen_feeders, details.reclosing_feeders)) {
       if (context.estimator.breakers.get_opening_time(feeder) < header.activation_time) {
         listed_mw[feeder] = std::max({listed_mw[feeder], get_total_mw(details, {&feeder, 1}),
-                                      context.model.feeders[feeder].load_mw});
+                                      context.get_model().feeders[feeder].load_mw});
       }
     }
   }
@@ -67,7 +66,7 @@ double compute_max_reclosed_mw(const ControllerContext& context, const AreaBalan
 }
 
 /// See ReadingComparison::lost_generators.
-std::map<std::uint32_t, bool> list_lost_generators(const ControllerContext& context,
+std::map<std::uint32_t, bool> list_lost_generators(const EstimateContext& context,
                                                    const GridReadings& baseline,
                                                    TimePoint settled_at) {
   std::set<ContingencyId> recent_losses;
@@ -80,8 +79,8 @@ std::map<std::uint32_t, bool> list_lost_generators(const ControllerContext& cont
     }
   }
   std::map<std::uint32_t, bool> lost_generators;
-  for (ContingencyId id = 0; id < context.model.contingencies.size(); ++id) {
-    const Contingency& contingency = context.model.contingencies[id];
+  for (ContingencyId id = 0; id < context.get_model().contingencies.size(); ++id) {
+    const Contingency& contingency = context.get_model().contingencies[id];
     if (contingency.kind != ContingencyKind::line &&
         (baseline.get_mw({PointKind::generator, contingency.element}) == 0 ||
          recent_losses.contains(id))) {
@@ -109,7 +108,7 @@ std::map<std::uint32_t, bool> list_lost_generators(const ControllerContext& cont
 }  // namespace
 
 void InfeedMeter::adopt_model() {
-  reconstruct_object(balancer_, AreaBalancer(context_));
+  balancer_.emplace(context_);
   const GridReadings present = take_readings(context_.telemetry, {}, {});
   for (GridReadings& baseline : baselines_) {
     for (std::size_t kind = 0; kind < baseline.mw.size(); ++kind) {
@@ -148,13 +147,13 @@ double InfeedMeter::estimate_load_step(const ReadingComparison& comparison) cons
 std::map<FeederId, InfeedMeter::Scan> InfeedMeter::measure_areas(
     const ReadingComparison& comparison, std::span<const FeederId> suspects) const {
   std::map<FeederId, Scan> scans;
-  const GridModel& model = context_.model;
+  const GridModel& model = context_.get_model();
   const double drift_error = load_error + load_error_per_s * to_seconds(comparison.after.taken_at -
                                                                         comparison.before.taken_at);
   const double step_error = estimate_load_step(comparison);
   for (std::vector<FeederId> remaining(suspects.begin(), suspects.end()); !remaining.empty();) {
     const AreaBalance area =
-        balancer_.measure_area(model.get_feeder_substation(remaining.front()), comparison);
+        balancer_->measure_area(model.get_feeder_substation(remaining.front()), comparison);
     const std::vector<FeederId> members = intersect_feeders(remaining, area.feeders);
     remaining = subtract_feeders(std::span(remaining).subspan(1), members);
     double expected_mw = 0;
@@ -227,7 +226,7 @@ std::map<FeederId, double> InfeedMeter::measure_connected_shares(const Commanded
   const TimePoint settled_at = std::max(expired_at, context_.telemetry.get_last_switching_time());
   ReadingComparison comparison{*baseline, take_readings(context_.telemetry, expired_at, now),
                                list_lost_generators(context_, *baseline, settled_at)};
-  comparison.estimate_trends(context_.model);
+  comparison.estimate_trends(context_.get_model());
   const std::map<FeederId, Scan> scans = measure_areas(comparison, suspects);
   for (const FeederId feeder : suspects) {
     Verdict& verdict = verdicts_[feeder];

@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "controller/estimation/area_balance.hpp"
-#include "controller/estimation/opening.hpp"
+#include "controller/types/opening.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
@@ -11,7 +11,10 @@ namespace ras {
 /// Decides from the balance of each silent area how much of its targets' load is still connected.
 class InfeedMeter {
  public:
-  explicit InfeedMeter(const ControllerContext& context) : context_(context), balancer_(context) {}
+  using Context = ContextOf<uses::State, uses::Estimator, uses::Telemetry>;
+
+  explicit InfeedMeter(const Context& context)
+      : context_(context), balancer_(std::in_place, context) {}
 
   /// Call after the context's model has changed.
   void adopt_model();
@@ -58,8 +61,9 @@ class InfeedMeter {
   /// A verdict needs a scan from expired_at on, and one that was taken before that was measured.
   void update_verdict(Verdict& verdict, const Scan& scan, TimePoint expired_at) const;
 
-  const ControllerContext& context_;
-  AreaBalancer balancer_;
+  Context context_;
+  /// Always present. A change of the model replaces it.
+  std::optional<AreaBalancer> balancer_;
   std::deque<GridReadings> baselines_;
   std::map<FeederId, Verdict> verdicts_;
   RateLimit sampling_{timing::telemetry_period / 2};

@@ -20,7 +20,8 @@ void OpeningEstimator::record_trip(const TripRecord& trip, bool is_committed, Ti
                       known.trip.outcome == TripOutcome::tripped, known.is_committed);
   };
   const KnownTrip added{trip, is_committed};
-  if ((trip.event && trip.event->is_test) || (!is_committed && !std::get<0>(get_rank(added)))) {
+  if ((trip.event && trip.event->is_test) || trip.outcome == TripOutcome::blocked ||
+      (!is_committed && !std::get<0>(get_rank(added)))) {
     return;
   }
   KnownTrip& known = trips_.try_emplace(trip.actuator, added).first->second;

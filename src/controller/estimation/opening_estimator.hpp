@@ -2,8 +2,8 @@
 
 #include "controller/estimation/breaker_positions.hpp"
 #include "controller/estimation/node_liveness.hpp"
-#include "controller/estimation/opening.hpp"
 #include "controller/state/replicated_state.hpp"
+#include "controller/types/opening.hpp"
 
 namespace ras {
 

@@ -1,7 +1,5 @@
 #include "controller/estimation/state_estimator.hpp"
 
-#include "controller/estimation/unsettled_losses.hpp"
-
 namespace ras {
 
 GridSnapshot StateEstimator::take_snapshot(TimePoint now) const {
@@ -53,6 +51,20 @@ void StateEstimator::apply_confirmed_trips(GridSnapshot& snapshot) const {
       state = {.is_closed = false, .max_mw = state.mw, .is_sheddable = false};
     }
   }
+}
+
+double apply_unit_trip(UnitId unit, TimePoint tripped_at, GridSnapshot& snapshot) {
+  constexpr Duration max_nadir_delay = 5s;
+  PointState& state = snapshot.generators[get_generator_index(unit)];
+  if (!state.is_closed) {
+    return 0;
+  }
+  const double output_mw = std::exchange(state, {.is_closed = false}).mw;
+  if (snapshot.time < tripped_at + max_nadir_delay) {
+    snapshot.has_recent_loss = true;
+    snapshot.recent_imbalances.push_back({tripped_at, -output_mw});
+  }
+  return output_mw;
 }
 
 }  // namespace ras

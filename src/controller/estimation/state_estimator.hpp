@@ -48,4 +48,8 @@ struct StateEstimator {
   const ReplicatedState& state_;
 };
 
+/// Opens a unit that the snapshot shows closed, as a loss of supply at the time. One that it shows
+/// open is in its recent_imbalances already. Returns the output that this removes.
+double apply_unit_trip(UnitId unit, TimePoint tripped_at, GridSnapshot& snapshot);
+
 }  // namespace ras

@@ -20,9 +20,17 @@ void add_unit_confirmation(const TripRecord& trip, UnitOpening& opening) {
 std::map<UnitId, UnitOpening> collect_unit_commands(std::span<const EventPointer> episode,
                                                     std::span<const TripOrder> orders) {
   std::map<UnitId, UnitOpening> openings;
+  // An entry includes the units of the earlier events, of which a monitor-only one commands none.
+  UnitOutputs blocked_units;
   for (const EventPointer& event : episode) {
     const TimePoint detected_at = event->record.detected_at;
+    if (event->is_monitor_only) {
+      blocked_units.insert(event->entry.units.begin(), event->entry.units.end());
+    }
     for (const auto& [unit, output_mw] : event->entry.units) {
+      if (blocked_units.contains(unit)) {
+        continue;
+      }
       openings.try_emplace(unit,
                            UnitOpening{.command = {detected_at, detected_at + timing::event_life},
                                        .output_mw = output_mw,
@@ -43,6 +51,9 @@ std::map<UnitId, UnitOpening> collect_unit_commands(std::span<const EventPointer
   for (const EventPointer& event : episode) {
     for (const StoredTrip& stored : event->unit_trips) {
       const TripRecord& trip = stored.trip;
+      if (event->is_monitor_only && trip.outcome == TripOutcome::blocked) {
+        continue;
+      }
       const UnitOpening unplanned{.command = {trip.commanded_at, no_deadline},
                                   .output_mw = trip.load_mw};
       add_unit_confirmation(

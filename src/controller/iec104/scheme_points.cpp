@@ -110,6 +110,8 @@ std::vector<Point> SchemePoints::list_points(const ControllerView& view) {
                     get_flag_quality(view, view.status.is_episode_open), now});
   const bool has_alarm = !std::ranges::all_of(*view.alarms, &Alarm::is_notice);
   points.push_back({addresses::has_alarm, has_alarm, get_alarm_quality(view, has_alarm), now});
+  points.push_back({addresses::is_monitor_only, view.history->is_monitor_only(),
+                    get_history_quality(view), now});
   append_alarms(view, addresses::first_controller_alarm, "", alarm_names::all, points);
   append_alarms(view, addresses::first_arming_alarm, "", arming_alarm_names, points);
   append_alarms(view, addresses::first_field_alarm, "node_", field_alarm_names, points);
@@ -140,8 +142,8 @@ std::vector<Point> SchemePoints::list_measurements(const ControllerView& view,
       view.status.time > table->image.id.snapshot_time + timing::table_life) {
     quality = Quality::not_topical;
   }
-  const ImportLimit limit =
-      assess_import_limit(*grid_, *view.field, computed_.details, matrix_.rows);
+  const ImportLimit limit = assess_import_limit(*grid_, *view.field, computed_.details,
+                                                matrix_.rows, view.history->is_monitor_only());
   // The age is that at the points' time tag, so that it changes only with the table.
   const std::vector<Point> limit_points =
       list_limit_points(limit, table ? table->image.header.activation_time : TimePoint{});
@@ -170,8 +172,14 @@ void SchemePoints::append_protection(const ControllerView& view, std::vector<Poi
   const bool is_field_known = !awaits_heartbeats(view);
   for (ContingencyId index = 0; index < grid_->contingencies.size(); ++index) {
     const bool is_known = is_field_known && index < protections.size();
+    const auto is_unprotected = [&] {
+      const ContingencyDetails& single = computed_.details.contingencies[index];
+      return protections[index].state == ProtectionState::unprotected ||
+             (view.history->is_monitor_only() && (single.feeder_count > 0 || single.unit_mw > 0) &&
+              protections[index].state != ProtectionState::out_of_service);
+    };
     points.push_back({addresses::first_contingency_unprotected + index,
-                      is_known && protections[index].state == ProtectionState::unprotected,
+                      is_known && is_unprotected(),
                       is_known ? get_history_quality(view) : Quality::invalid, view.status.time});
   }
 }

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "arming/reporting/arming_matrix.hpp"
-#include "controller/controller_view.hpp"
 #include "controller/iec104/event_points.hpp"
 #include "controller/iec104/trip_points.hpp"
+#include "controller/types/controller_view.hpp"
 
 namespace ras::iec104 {
 
@@ -20,6 +20,7 @@ inline constexpr ObjectAddress armed_unit_mw = 8;
 inline constexpr ObjectAddress is_armed = 100;
 inline constexpr ObjectAddress is_episode_open = 101;
 inline constexpr ObjectAddress has_alarm = 102;
+inline constexpr ObjectAddress is_monitor_only = 103;
 inline constexpr ObjectAddress first_controller_alarm = 1000;
 inline constexpr ObjectAddress first_arming_alarm = 1100;
 inline constexpr ObjectAddress first_field_alarm = 1200;

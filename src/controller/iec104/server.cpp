@@ -6,16 +6,15 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "admin/config/file_names.hpp"
+#include "config/file_names.hpp"
+#include "controller/iec104/outstation_parameters.hpp"
 #include "net/transport/socket_address.hpp"
 
 namespace ras::iec104 {
 namespace {
 
-constexpr Duration refresh_interval = 50ms;
 /// One more replaces the master's oldest, which a lost network path may have left half open.
 constexpr std::ptrdiff_t max_connections_per_master = 4;
-constexpr Duration accept_retry_interval = 250ms;
 constexpr int listen_backlog = 16;
 constexpr std::size_t read_size = 2048;
 
@@ -79,7 +78,7 @@ void Server::run_loop() {
     }
     refresh_image();
     const Duration now = read_monotonic_clock();
-    deadline = now + refresh_interval;
+    deadline = now + OutstationParameters::refresh_interval;
     for (const Connection& connection : connections_) {
       std::uint64_t& resume_event = resume_events_[config_.master_groups.at(connection.master)];
       resume_event = std::max(resume_event, connection.session.get_first_unacknowledged_event());
@@ -124,7 +123,7 @@ void Server::accept_connection() {
     if (const std::error_code error(errno, std::system_category());
         error != std::errc::resource_unavailable_try_again) {
       loop_.unwatch(listener_.get());
-      accept_retry_time_ = read_monotonic_clock() + accept_retry_interval;
+      accept_retry_time_ = read_monotonic_clock() + OutstationParameters::accept_retry_interval;
       if (std::exchange(listen_error_, error) != error) {
         log_.write("iec104_listen_failed", {{"error", "IEC 104: accept: " + error.message()}});
       }

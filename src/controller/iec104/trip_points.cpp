@@ -2,13 +2,11 @@
 
 #include <algorithm>
 
+#include "controller/iec104/outstation_parameters.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras::iec104 {
 namespace {
-
-/// Telemetry can show an opening before its record arrives. After this long, none is expected.
-constexpr Duration record_timeout = 3s;
 
 /// Returns false if times has the trip. An inferred trip and its confirmation differ by less than
 /// the event's life.
@@ -116,7 +114,8 @@ void TripPoints::apply_trip(const Trip& trip, Quality quality, TimePoint now) {
     changes_.push_back(untimed_off);
   }
   changes_.push_back({actuator.point.address, true, quality, trip.commanded_at});
-  const bool has_time_stepped_back = actuator.commanded_at > now + record_timeout;
+  const bool has_time_stepped_back =
+      actuator.commanded_at > now + OutstationParameters::record_timeout;
   if (interval > Duration{} || has_time_stepped_back) {
     actuator.point = changes_.back();
     actuator.commanded_at = trip.commanded_at;
@@ -141,7 +140,8 @@ void TripPoints::apply_state(Actuator& actuator, bool is_shed, bool is_silent, Q
   }
   if (is_known && is_on && !is_shed && !actuator.awaits_commit) {
     changes_.push_back(point = {point.address, false, quality, now});
-  } else if (actuator.unrecorded_since && now >= *actuator.unrecorded_since + record_timeout) {
+  } else if (actuator.unrecorded_since &&
+             now >= *actuator.unrecorded_since + OutstationParameters::record_timeout) {
     actuator.unrecorded_trip_at = actuator.commanded_at = *actuator.unrecorded_since;
     changes_.push_back(point = {point.address, true, quality, actuator.commanded_at});
   } else if (std::exchange(point.quality, quality) != quality) {

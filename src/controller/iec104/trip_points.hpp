@@ -3,8 +3,8 @@
 #include <unordered_set>
 #include <utility>
 
-#include "controller/controller_view.hpp"
 #include "controller/iec104/asdu.hpp"
+#include "controller/types/controller_view.hpp"
 
 namespace ras::iec104 {
 

@@ -4,14 +4,11 @@
 
 #include <ranges>
 
-#include "arming/exemptions.hpp"
+#include "arming/types/exemptions.hpp"
+#include "controller/model/model_parameters.hpp"
 
 namespace ras {
 namespace {
-
-constexpr Duration exemption_retry_interval = 2s;
-/// Shorter than exemption_retry_interval, so that a request that fails does not stop the tables.
-constexpr Duration exemption_commit_timeout = 1s;
 
 /// Whether the feeder has been absent from the list in every revision that was in force at or
 /// after the time.
@@ -27,7 +24,7 @@ bool is_unlisted_since(const History& history, FeederList list, FeederId feeder,
   return false;
 }
 
-std::vector<std::pair<FeederList, FeederId>> list_lost_exemptions(const ControllerContext& context,
+std::vector<std::pair<FeederList, FeederId>> list_lost_exemptions(const StateContext& context,
                                                                   const FieldHealth& health) {
   const History& history = context.get_history();
   std::vector<std::pair<FeederList, FeederId>> lost;
@@ -40,8 +37,8 @@ std::vector<std::pair<FeederList, FeederId>> list_lost_exemptions(const Controll
          {std::pair(&Settings::protected_feeders, &held->protected_feeders),
           std::pair(&Settings::inhibited_feeders, &held->inhibited_feeders)}) {
       for (const FeederId feeder : *feeders) {
-        if (feeder < context.model.feeders.size() &&
-            context.model.get_feeder_substation(feeder) == node.node.index &&
+        if (feeder < context.get_model().feeders.size() &&
+            context.get_model().get_feeder_substation(feeder) == node.node.index &&
             is_unlisted_since(history, list, feeder, held->default_table.snapshot_time)) {
           lost.emplace_back(list, feeder);
         }
@@ -56,8 +53,9 @@ std::vector<std::pair<FeederList, FeederId>> list_lost_exemptions(const Controll
 std::optional<OperatorRequest> ExemptionRecovery::take_request(const FieldHealth& health,
                                                                TimePoint now) {
   const SettingsRevision& current = *context_.get_history().settings.back();
-  const bool is_waiting = replaced_revision_ == current.revision &&
-                          std::chrono::abs(now - requested_at_) < exemption_retry_interval;
+  const bool is_waiting =
+      replaced_revision_ == current.revision &&
+      std::chrono::abs(now - requested_at_) < ModelParameters::exemption_retry_interval;
   if (!context_.consensus.is_ready_leader || !context_.clock.is_confirmed() || is_waiting ||
       !reviews_.try_acquire(now)) {
     return std::nullopt;
@@ -66,7 +64,7 @@ std::optional<OperatorRequest> ExemptionRecovery::take_request(const FieldHealth
   if (lost.empty()) {
     return std::nullopt;
   }
-  const AssetIndex assets(context_.model);
+  const AssetIndex assets(context_.get_model());
   Settings settings = current.settings;
   for (const auto& [list, feeder] : lost) {
     set_exemption(assets.get_asset(feeder), list, true, settings);
@@ -82,7 +80,7 @@ std::optional<OperatorRequest> ExemptionRecovery::take_request(const FieldHealth
 
 bool ExemptionRecovery::is_commit_pending(TimePoint now) const {
   return replaced_revision_ == context_.get_history().settings.back()->revision &&
-         std::chrono::abs(now - requested_at_) < exemption_commit_timeout;
+         std::chrono::abs(now - requested_at_) < ModelParameters::exemption_commit_timeout;
 }
 
 }  // namespace ras

@@ -1,7 +1,8 @@
 #pragma once
 
-#include "controller/context.hpp"
-#include "controller/controller_view.hpp"
+#include "controller/model/model_parameters.hpp"
+#include "controller/types/context.hpp"
+#include "controller/types/controller_view.hpp"
 
 namespace ras {
 
@@ -10,7 +11,9 @@ namespace ras {
 /// recorded lifting of the exemption.
 class ExemptionRecovery {
  public:
-  explicit ExemptionRecovery(const ControllerContext& context) : context_(context) {}
+  using Context = ContextOf<uses::State, uses::Consensus, uses::Clock>;
+
+  explicit ExemptionRecovery(const Context& context) : context_(context) {}
 
   /// The request that a leader must submit now, if any.
   std::optional<OperatorRequest> take_request(const FieldHealth& health, TimePoint now);
@@ -18,8 +21,8 @@ class ExemptionRecovery {
   bool is_commit_pending(TimePoint now) const;
 
  private:
-  const ControllerContext& context_;
-  RateLimit reviews_{100ms};
+  Context context_;
+  RateLimit reviews_{ModelParameters::exemption_review_interval};
   /// The settings revision that the last request replaces, and the time of that request.
   std::optional<std::uint64_t> replaced_revision_;
   TimePoint requested_at_{};

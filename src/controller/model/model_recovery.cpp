@@ -4,7 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "arming/model_conversion.hpp"
+#include "arming/estimation/model_conversion.hpp"
+#include "controller/model/model_parameters.hpp"
 #include "grid/change/model_difference.hpp"
 #include "grid/change/model_merge.hpp"
 
@@ -47,9 +48,8 @@ std::optional<OperatorRequest> ModelRecovery::take_request(TimePoint now) {
 }
 
 bool ModelRecovery::is_commit_pending(TimePoint now) const {
-  // A request that fails must not stop the tables.
-  constexpr Duration commit_timeout = 1s;
-  return deployed_ && std::chrono::abs(now - requested_at_) < commit_timeout &&
+  return deployed_ &&
+         std::chrono::abs(now - requested_at_) < ModelParameters::model_commit_timeout &&
          context_.get_history().models.back()->attribution.time < deployed_->committed_at;
 }
 

@@ -1,7 +1,8 @@
 #pragma once
 
-#include "arming/deployed_model.hpp"
-#include "controller/context.hpp"
+#include "arming/types/deployed_model.hpp"
+#include "controller/model/model_parameters.hpp"
+#include "controller/types/context.hpp"
 
 namespace ras {
 
@@ -9,8 +10,10 @@ namespace ras {
 /// restore from a backup. Tables of an earlier model would not protect the equipment added since.
 class ModelRecovery {
  public:
+  using Context = ContextOf<uses::State, uses::Consensus, uses::Clock>;
+
   /// deployed may be null.
-  ModelRecovery(const ControllerContext& context, std::shared_ptr<const DeployedModel> deployed)
+  ModelRecovery(const Context& context, std::shared_ptr<const DeployedModel> deployed)
       : context_(context), deployed_(std::move(deployed)) {}
 
   /// The request that a leader must submit now, if any.
@@ -19,10 +22,10 @@ class ModelRecovery {
   bool is_commit_pending(TimePoint now) const;
 
  private:
-  const ControllerContext& context_;
+  Context context_;
   /// Null once the history is known not to need it.
   std::shared_ptr<const DeployedModel> deployed_;
-  RateLimit attempts_{5s};
+  RateLimit attempts_{ModelParameters::model_retry_interval};
   std::uint64_t reviewed_revision_ = 0;
   TimePoint requested_at_{};
 };

@@ -38,15 +38,20 @@ std::optional<EventSources> make_event_sources(const History& history, const Key
   return sources;
 }
 
-ModelRollout::ModelRollout(const ControllerContext& context, bool is_multicast)
+ModelRollout::ModelRollout(const Context& context, bool is_multicast)
     : context_(context),
       is_multicast_(is_multicast),
-      first_digests_(compute_equipment_digests(context.model)),
+      first_digests_(index_digests(context.get_model())),
       digests_(first_digests_) {}
 
 void ModelRollout::adopt_model() {
-  digests_ = compute_equipment_digests(context_.model);
+  digests_ = index_digests(context_.get_model());
   route_needs_.clear();
+}
+
+ModelRollout::Digests ModelRollout::index_digests(const GridModel& model) {
+  const auto digests = compute_equipment_digests(model);
+  return {digests.begin(), digests.end()};
 }
 
 bool ModelRollout::has_current_equipment(NodeId node, const ProvisionedModel& provisioned) const {
@@ -75,7 +80,8 @@ PendingStep ModelRollout::get_pending_step(NodeId node, const ProvisionedModel& 
   }
   const auto [need, is_new] = route_needs_.try_emplace({node.role, (*stored)->revision});
   if (is_new) {
-    need->second = needs_new_routes(*(*stored)->grid, context_.model, node.role, is_multicast_);
+    need->second =
+        needs_new_routes(*(*stored)->grid, context_.get_model(), node.role, is_multicast_);
   }
   return need->second ? PendingStep::reload : PendingStep::none;
 }
@@ -89,7 +95,7 @@ EquipmentState ModelRollout::get_equipment_state(SubstationId substation,
 
 std::optional<ZoneId> ModelRollout::find_new_zone(SubstationId substation,
                                                   const ProvisionedModel& provisioned) const {
-  const ZoneId zone = context_.model.substations[substation].zone;
+  const ZoneId zone = context_.get_model().substations[substation].zone;
   const auto has_other_zone = [&](const auto& revision) {
     const std::vector<Substation>& substations = revision->grid->substations;
     return substation < substations.size() && substations[substation].zone != zone;
@@ -114,8 +120,8 @@ void ModelRollout::add_alarms(const FieldHealth& health, PendingStep own_step,
     }
   }
   if (!outdated.empty()) {
-    add_alarm(alarms, alarm_names::model_outdated, "", list_first_names(context_.model, outdated),
-              outdated);
+    add_alarm(alarms, alarm_names::model_outdated, "",
+              list_first_names(context_.get_model(), outdated), outdated);
   }
 }
 

@@ -4,9 +4,11 @@
 // node needs. A node's own equipment, and the addresses of new nodes, come in its files. Until it
 // has loaded those it is outdated, and nothing that it lacks is armed.
 
-#include "controller/alarms/alarm.hpp"
-#include "controller/context.hpp"
-#include "controller/controller_view.hpp"
+#include <unordered_map>
+
+#include "controller/types/alarm.hpp"
+#include "controller/types/context.hpp"
+#include "controller/types/controller_view.hpp"
 
 namespace ras {
 
@@ -16,7 +18,9 @@ std::optional<EventSources> make_event_sources(const History& history, const Key
 /// Compares what the nodes' files are for with the model in force.
 class ModelRollout {
  public:
-  ModelRollout(const ControllerContext& context, bool is_multicast);
+  using Context = ContextOf<uses::State, uses::Consensus>;
+
+  ModelRollout(const Context& context, bool is_multicast);
 
   /// Call after the context's model has changed.
   void adopt_model();
@@ -33,13 +37,22 @@ class ModelRollout {
                   std::vector<Alarm>& alarms) const;
 
  private:
+  struct NodeHash {
+    std::size_t operator()(NodeId node) const {
+      return std::size_t{node.index} * 3 + static_cast<std::size_t>(node.role);
+    }
+  };
+  /// Each heartbeat is looked up three times.
+  using Digests = std::unordered_map<NodeId, std::uint32_t, NodeHash>;
+
+  static Digests index_digests(const GridModel& model);
   bool has_current_equipment(NodeId node, const ProvisionedModel& provisioned) const;
 
-  const ControllerContext& context_;
+  Context context_;
   const bool is_multicast_;
   /// From compute_equipment_digests, for revision 0 and for the model in force.
-  const std::map<NodeId, std::uint32_t> first_digests_;
-  std::map<NodeId, std::uint32_t> digests_;
+  const Digests first_digests_;
+  Digests digests_;
   /// The results of needs_new_routes so far, by role and stored revision.
   mutable std::map<std::pair<Role, std::uint64_t>, bool> route_needs_;
 };

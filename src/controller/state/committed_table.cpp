@@ -1,6 +1,6 @@
 #include "controller/state/committed_table.hpp"
 
-#include "arming/model_conversion.hpp"
+#include "arming/estimation/model_conversion.hpp"
 #include "arming/reporting/computed_image.hpp"
 #include "base/codec.hpp"
 #include "base/errors.hpp"

@@ -3,7 +3,7 @@
 #include <deque>
 #include <memory>
 
-#include "arming/reporting/table_details.hpp"
+#include "arming/types/table_details.hpp"
 #include "grid/grid_model.hpp"
 #include "scheme/protocol/table_fragments.hpp"
 

@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "arming/local_default/default_entry.hpp"
+#include "arming/optimization/default_entry.hpp"
 #include "controller/state/statements.hpp"
 #include "scheme/protocol/balance_step.hpp"
 #include "scheme/protocol/default_layout.hpp"

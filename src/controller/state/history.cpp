@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "controller/state/migration.hpp"
 #include "controller/state/statements.hpp"
 #include "scheme/protocol/event_time.hpp"
 #include "scheme/protocol/timing.hpp"
@@ -69,7 +70,7 @@ EventPointer History::find_alias(const EventId& alias) const {
 
 EventPointer History::find_loss(const EventRecord& report) const {
   // In wire format 2 the sequence was the relay's operation count, and identified the loss.
-  if (report.id.is_test || report.stored_episode_start != TimePoint{}) {
+  if (report.id.is_test || is_first_release_report(report)) {
     return find_event(report.id);
   }
   const auto get_time = [](const EventPointer& event) { return event->get_comparable_time(); };
@@ -119,6 +120,13 @@ TablePointer History::find_version(Version version) const {
 
 TablePointer History::find_newest_table() const {
   return find_active_table(no_deadline);
+}
+
+bool History::was_monitor_only(TimePoint time) const {
+  const auto later = std::ranges::upper_bound(
+      switch_changes, time, {},
+      [](const SwitchChange& change) { return change.position.changed_at; });
+  return later != switch_changes.begin() && std::prev(later)->position.is_monitor_only;
 }
 
 Version History::get_newest_version() const {

@@ -8,6 +8,7 @@
 #include "controller/state/loop_action.hpp"
 #include "controller/state/model_revision.hpp"
 #include "controller/state/records.hpp"
+#include "controller/state/trace_records.hpp"
 #include "scheme/protocol/episode.hpp"
 
 namespace ras {
@@ -50,6 +51,12 @@ struct History {
       std::make_shared<const std::vector<StoredOpening>>();
   /// Oldest first. Their trips are among other_trips.
   std::deque<std::shared_ptr<const LoopAction>> loop_actions;
+  /// The latest changes of the monitor-only switch, oldest first.
+  std::vector<SwitchChange> switch_changes;
+  /// Both are in the order of their commits, and empty below format level 1.
+  std::shared_ptr<const TraceSegments> traces = std::make_shared<const TraceSegments>();
+  std::shared_ptr<const std::vector<Closing>> closings =
+      std::make_shared<const std::vector<Closing>>();
 
   /// Returns the event's index in events.
   std::size_t insert_event(EventPointer event);
@@ -74,6 +81,12 @@ struct History {
   std::shared_ptr<const OperatorAction> find_action(std::string_view request_id) const;
   std::shared_ptr<const OperatorAction> find_command(std::uint64_t command_id) const;
 
+  OutputSwitch get_output_switch() const {
+    return switch_changes.empty() ? OutputSwitch{} : switch_changes.back().position;
+  }
+  bool is_monitor_only() const { return get_output_switch().is_monitor_only; }
+  bool was_monitor_only(TimePoint time) const;
+
   /// 0 if there is none.
   Version get_newest_version() const;
   /// The model that a revision of the settings is for. If that is no longer stored, this is its
@@ -93,7 +106,7 @@ struct History {
 
   RAS_FIELDS(events, other_trips, tables, default_table, settings, actions, models, ended_sessions,
              id, silences, expired_models, episode_timing, format_level, upgrade_hold,
-             uncommanded_openings, loop_actions)
+             uncommanded_openings, loop_actions, switch_changes, traces, closings)
 };
 
 }  // namespace ras

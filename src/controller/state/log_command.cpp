@@ -2,9 +2,16 @@
 
 #include "base/codec.hpp"
 #include "base/errors.hpp"
+#include "scheme/table/compression.hpp"
 
 namespace ras {
 namespace {
+
+/// Set in the first byte if the rest is compressed, from level 1. Thousands of substations can
+/// state the same report, and their entries would otherwise delay the next table.
+constexpr std::uint8_t compression_flag = 0x80;
+constexpr std::size_t min_compressed_content_size = 4 << 10;
+constexpr std::size_t max_compressed_content_size = 16 << 20;
 
 constexpr std::uint8_t get_log_format_version(FormatLevel level) {
   return 1 + to_number(level);
@@ -76,11 +83,19 @@ std::optional<LogCommand> decode_command(ByteView bytes) {
 }
 
 std::optional<LogCommand> decode_payload(ByteView payload) {
-  if (payload.empty() || payload.front() < get_log_format_version(FormatLevel::level_0) ||
-      payload.front() > get_log_format_version(newest_format_level)) {
+  const int format_version = payload.empty() ? 0 : payload.front() & ~compression_flag;
+  if (format_version < get_log_format_version(FormatLevel::level_0) ||
+      format_version > get_log_format_version(newest_format_level)) {
     return std::nullopt;
   }
-  auto command = decode_command(payload.subspan(1));
+  Bytes decompressed;
+  ByteView content = payload.subspan(1);
+  if ((payload.front() & compression_flag) != 0) {
+    // No command is empty.
+    content = decompressed =
+        decompress_bytes(content, max_compressed_content_size).value_or(Bytes{});
+  }
+  auto command = decode_command(content);
   if (command && get_raised_level(*command) > newest_format_level) {
     command.reset();
   }
@@ -116,8 +131,10 @@ FormatLevel get_required_format_level(const OperatorCommand& command) {
   const auto* const change =
       model_change != nullptr ? &model_change->settings : std::get_if<ChangeSettings>(&command);
   const auto* const shed = std::get_if<ShedManually>(&command);
+  const auto* const restoration = std::get_if<RestoreFeeders>(&command);
   if ((change != nullptr && needs_level_1(change->settings)) ||
-      (shed != nullptr && shed->is_relief)) {
+      (shed != nullptr && shed->is_relief) ||
+      (restoration != nullptr && !restoration->selected_feeders.empty())) {
     return FormatLevel::level_1;
   }
   // The alternatives that follow these need level_1.
@@ -147,6 +164,14 @@ Bytes encode_log_command(const LogCommand& command, FormatLevel level) {
     append_encoded(payload, OptionalCommand{.content = {.command = encode(command)}});
   } else {
     append_encoded(payload, command);
+  }
+  if (level >= FormatLevel::level_1 && std::holds_alternative<RecordTrips>(command) &&
+      payload.size() >= min_compressed_content_size &&
+      payload.size() <= max_compressed_content_size) {
+    const Bytes frame = compress_bytes(ByteView(payload).subspan(1));
+    payload.resize(1);
+    payload.front() |= compression_flag;
+    payload.insert(payload.end(), frame.begin(), frame.end());
   }
   return payload;
 }

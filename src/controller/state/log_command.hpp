@@ -4,6 +4,7 @@
 
 #include "controller/state/loop_action.hpp"
 #include "controller/state/records.hpp"
+#include "controller/state/trace_records.hpp"
 #include "scheme/protocol/episode.hpp"
 
 namespace ras {
@@ -42,8 +43,7 @@ struct RecordTrips {
 
 /// An episode's verdict, a further order of a manual shed, or at level_0 a loop's order.
 struct CommitMakeup {
-  /// In a log of release 0.1, in place of previous_order_at: how many feeders the episode had
-  /// excluded or ordered.
+  /// Only for migrate_command: release 0.1 had this in place of previous_order_at.
   std::uint64_t expected_feeder_count = 0;
   std::vector<FeederId> excluded_feeders;
   TripOrder order;
@@ -55,6 +55,8 @@ struct CommitMakeup {
   double deferred_mw = 0;
   UnitSet excluded_units;
   bool is_unit_relief_sufficient = true;
+  /// Not stored. Set by migrate_command: release 0.1 had no StandingOrders::shed_revision to raise.
+  bool is_migrated = false;
 
   RAS_FIELDS(expected_feeder_count, excluded_feeders, order, is_sufficient, removed_field,
              removed_field, previous_order_at, deferred_mw, excluded_units,
@@ -138,11 +140,18 @@ struct CommitLoopAction {
   RAS_FIELDS(action, previous_order_at)
 };
 
+/// Void if the history has a segment of the same interval.
+struct RecordTrace {
+  TraceSegment segment;
+
+  RAS_FIELDS(segment)
+};
+
 /// The index of an alternative is stored: append only.
 using LogCommand =
     std::variant<CommitTable, RecordTrips, CommitMakeup, RecordClosedFeeders, CommitOperatorRequest,
                  RecordCommandOutcome, RemoveAcknowledgement, RefuseOperatorRequest,
-                 RaiseFormatLevel, RecordBreakerHealth, CommitLoopAction>;
+                 RaiseFormatLevel, RecordBreakerHealth, CommitLoopAction, RecordTrace>;
 
 /// The order that an accepted manual shed gives.
 TripOrder make_manual_shed_order(const CommitOperatorRequest& command);

@@ -2,8 +2,8 @@
 
 #include <ranges>
 
-#include "arming/exemptions.hpp"
-#include "arming/model_conversion.hpp"
+#include "arming/estimation/model_conversion.hpp"
+#include "arming/types/exemptions.hpp"
 #include "base/errors.hpp"
 
 namespace ras {

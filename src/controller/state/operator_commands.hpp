@@ -5,7 +5,7 @@
 
 #include <variant>
 
-#include "arming/settings.hpp"
+#include "arming/types/settings.hpp"
 #include "base/actuator.hpp"
 #include "base/bytes.hpp"
 #include "base/element_id.hpp"
@@ -14,6 +14,7 @@
 #include "controller/state/account_list.hpp"
 #include "scheme/protocol/breaker_opening.hpp"
 #include "scheme/protocol/format_level.hpp"
+#include "scheme/protocol/output_switch.hpp"
 
 namespace ras {
 
@@ -64,9 +65,13 @@ struct RestoreFeeders {
   std::map<FeederId, OpeningId> confirmed_openings;
   /// They close even if their pickup exceeds a step. In ascending order.
   std::vector<FeederId> forced_feeders;
+  /// They close under the same rules as a zone's feeders. In ascending order; from format level 1.
+  std::vector<FeederId> selected_feeders;
 
-  bool has_named_feeders() const { return !confirmed_openings.empty() || !forced_feeders.empty(); }
-  RAS_FIELDS(zone, expected_shed_revision, confirmed_openings, forced_feeders)
+  bool has_named_feeders() const {
+    return !confirmed_openings.empty() || !forced_feeders.empty() || !selected_feeders.empty();
+  }
+  RAS_FIELDS(zone, expected_shed_revision, confirmed_openings, forced_feeders, selected_feeders)
 };
 
 /// Ends the orders of a restoration or a manual shed. Breakers that have operated stay as they are.
@@ -154,11 +159,21 @@ struct ClearBreakerFailures {
   RAS_FIELDS(actuators)
 };
 
+/// Blocks or releases every output of the substations.
+struct SetMonitorOnly {
+  bool is_monitor_only = false;
+  /// From the leader itself: the time of the position that the history has lost.
+  std::optional<TimePoint> recovered_change_at;
+
+  RAS_FIELDS(is_monitor_only, recovered_change_at)
+};
+
 /// The index of an alternative is stored: append only.
 using OperatorCommand =
     std::variant<ChangeSettings, RollBackSettings, StartFunctionalTest, ShedManually,
                  RestoreFeeders, AcknowledgeAlarm, OverrideRecovery, ChangeModel, EndSession,
-                 RejectCommand, HoldUpgrade, FinishUpgrade, CancelCommand, ClearBreakerFailures>;
+                 RejectCommand, HoldUpgrade, FinishUpgrade, CancelCommand, ClearBreakerFailures,
+                 SetMonitorOnly>;
 
 /// Who asked for a change, when and why.
 struct Attribution {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "controller/state/migration.hpp"
 #include "controller/state/statements.hpp"
 
 namespace ras {
@@ -44,7 +45,7 @@ bool may_replace_report(const StoredEvent& stored, const EventRecord& report,
     return false;
   }
   // A log of release 0.1 is replayed as that release applied it.
-  if (report.stored_episode_start != TimePoint{} ||
+  if (is_first_release_report(report) ||
       (is_contradicted(stored) && report.table.version == stored.used_version)) {
     return true;
   }

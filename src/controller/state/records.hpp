@@ -18,6 +18,14 @@ struct SettingsRevision {
   RAS_FIELDS(revision, attribution, settings)
 };
 
+struct SwitchChange {
+  OutputSwitch position;
+  /// Has no user for the provisioned position.
+  Attribution attribution;
+
+  RAS_FIELDS(position, attribution)
+};
+
 /// One committed operator action. For a settings change, the settings before and after are those
 /// of result.settings_revision - 1 and result.settings_revision.
 struct OperatorAction {
@@ -160,6 +168,8 @@ struct StoredEvent {
   UnitSet excluded_units;
   UnitOutputs makeup_units;
   UnitSet open_units;
+  /// The scheme was monitor-only at the detection, so no target is expected to open.
+  bool is_monitor_only = false;
 
   TimePoint get_comparable_time() const {
     return precedes_time_step ? TimePoint{} : record.detected_at;
@@ -168,7 +178,7 @@ struct StoredEvent {
              removed_field, removed_field, carried_events, deferred_mw, precedes_time_step,
              carried_feeders, carried_mw, is_unverified, used_version, open_targets,
              stored_at_version, reports, selections, unit_trips, excluded_units, makeup_units,
-             open_units, is_unit_relief_sufficient)
+             open_units, is_unit_relief_sufficient, is_monitor_only)
 };
 
 /// A run of versions at whose commit a detector was not heard. On its return it can report events

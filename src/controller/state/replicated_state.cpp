@@ -3,8 +3,8 @@
 #include <utility>
 
 #include "controller/state/feeder_set.hpp"
+#include "controller/state/migration.hpp"
 #include "controller/state/model_history.hpp"
-#include "controller/state/released_episode.hpp"
 
 namespace ras {
 
@@ -13,6 +13,9 @@ ReplicatedState::ReplicatedState(const GridModel& model, Settings initial_settin
     : model_(&model),
       limits_(limits),
       provisioned_default_id_(provisioned_default ? provisioned_default->image.id : TableId{}) {
+  if (provisioned_default && provisioned_default->image.header.output_switch != OutputSwitch{}) {
+    history_.switch_changes.push_back({provisioned_default->image.header.output_switch});
+  }
   history_.default_table = std::move(provisioned_default);
   history_.settings.push_back(std::make_shared<const SettingsRevision>(
       SettingsRevision{.settings = std::move(initial_settings)}));
@@ -22,7 +25,9 @@ ReplicatedState::ReplicatedState(const GridModel& model, Settings initial_settin
 
 StateChanges ReplicatedState::apply_command(const LogCommand& command) {
   StateChanges changes;
-  std::visit([&](const auto& alternative) { apply(alternative, changes); }, command);
+  const auto migrated = migrate_command(command, history_, get_latest_order_time());
+  std::visit([&](const auto& alternative) { apply(alternative, changes); },
+             migrated ? *migrated : command);
   // Pruning walks the whole history, so it runs with each table and not with each batch of trips.
   if (!std::holds_alternative<RecordTrips>(command) ||
       std::max(history_.other_trips->size(), history_.uncommanded_openings->size()) >
@@ -53,7 +58,7 @@ void ReplicatedState::apply(const CommitTable& command, StateChanges& changes) {
   } else {
     history_.tables[id] = changes.table;
     history_.id = history_.id != 0 ? history_.id : command.history_id;
-    history_.episode_timing = command.episode_timing.value_or(first_release_timing);
+    history_.episode_timing = *command.episode_timing;
     record_silences(history_, command.silent_detectors);
     if (previous && id.snapshot_time <
                         previous->image.id.snapshot_time - history_.episode_timing.table_period) {
@@ -104,24 +109,14 @@ void ReplicatedState::apply_time_step(TimePoint now) {
   orders_.command_count_at_time_step = orders_.command_count;
 }
 
-bool ReplicatedState::is_plan_current(const CommitMakeup& command) const {
-  if (command.previous_order_at) {
-    return command.previous_order_at ==
-           (orders_.trips.empty() ? TimePoint{} : orders_.trips.back().issued_at);
-  }
-  const std::vector<EventPointer> episode = history_.find_episode(command.order.event->id);
-  std::uint64_t feeder_count = 0;
-  for (const EventPointer& event : episode) {
-    feeder_count += event->excluded_feeders.size() + event->makeup_feeders.size();
-  }
-  return episode.back()->record.id == command.order.event->id &&
-         feeder_count == command.expected_feeder_count;
+TimePoint ReplicatedState::get_latest_order_time() const {
+  return orders_.trips.empty() ? TimePoint{} : orders_.trips.back().issued_at;
 }
 
 void ReplicatedState::apply(const CommitMakeup& command, StateChanges& changes) {
   const TripOrder& order = command.order;
   const EventPointer stored = order.event ? history_.find_event(order.event->id) : nullptr;
-  if ((order.event ? !stored : !command.previous_order_at) || !is_plan_current(command)) {
+  if ((order.event && !stored) || command.previous_order_at != get_latest_order_time()) {
     return;
   }
   if (stored) {
@@ -137,7 +132,7 @@ void ReplicatedState::apply(const CommitMakeup& command, StateChanges& changes) 
   }
   if (!order.feeders.empty()) {
     add_trip_order(order);
-    if (command.previous_order_at) {
+    if (!command.is_migrated) {
       increment_shed_revision(order.issued_at);
     }
     changes.makeup = order;
@@ -149,7 +144,7 @@ void ReplicatedState::apply(const CommitLoopAction& command, StateChanges& chang
   const EventPointer replaced =
       order.replaced_event ? history_.find_event(*order.replaced_event) : nullptr;
   // Another report can have changed the entry since the plan.
-  if (!is_plan_current({.previous_order_at = command.previous_order_at}) ||
+  if (command.previous_order_at != get_latest_order_time() ||
       (replaced && replaced->entry.table.version != order.version)) {
     return;
   }
@@ -171,9 +166,16 @@ void ReplicatedState::apply(const CommitLoopAction& command, StateChanges& chang
 }
 
 void ReplicatedState::apply(const RecordClosedFeeders& command, StateChanges& /*changes*/) {
+  std::vector<Closing> closings;
   for (const auto& [feeder, time] : command.closed_at) {
+    const auto entry = ledger_.get_entries().find(feeder);
+    if (entry != ledger_.get_entries().end() && entry->second.is_shed() &&
+        time >= entry->second.opened_at) {
+      closings.push_back({feeder, time});
+    }
     ledger_.record_closed(feeder, time);
   }
+  store_closings(closings);
   for (const auto& [feeder, time] : command.opened_at) {
     ledger_.record_opened(feeder, time);
   }
@@ -189,10 +191,18 @@ void ReplicatedState::apply(const RecordBreakerHealth& command, StateChanges& /*
   for (const auto& [actuator, time] : command.cleared_at) {
     orders_.breaker_health.record_clearance(actuator, time);
   }
-  std::erase_if(orders_.tripped_units, [&](const auto& item) {
-    const auto returned = command.returned_units.find(item.first);
-    return returned != command.returned_units.end() && item.second.commanded_at <= returned->second;
-  });
+  // The command has no time of the close. The newest table's is within a table_period of it.
+  const TablePointer newest = history_.find_newest_table();
+  const TimePoint now = newest ? newest->image.id.snapshot_time : TimePoint{};
+  std::vector<Closing> closings;
+  for (const auto& [unit, commanded_at] : command.returned_units) {
+    const auto trip = orders_.tripped_units.find(unit);
+    if (trip != orders_.tripped_units.end() && trip->second.commanded_at <= commanded_at) {
+      closings.push_back({unit, std::max(now, commanded_at)});
+      orders_.tripped_units.erase(trip);
+    }
+  }
+  store_closings(closings);
 }
 
 void ReplicatedState::record_unit_trip(const TripRecord& trip) {

@@ -80,6 +80,8 @@ class ReplicatedState {
   SnapshotContent take_snapshot() const { return {history_, ledger_, orders_}; }
   void install_snapshot(SnapshotContent content);
 
+  /// The one in force.
+  const GridModel& get_model() const { return *model_; }
   const History& get_history() const { return history_; }
   const RetentionLimits& get_limits() const { return limits_; }
   const ShedLedger& get_ledger() const { return ledger_; }
@@ -112,6 +114,7 @@ class ReplicatedState {
   void apply(const RefuseOperatorRequest& command, StateChanges& changes);
   void apply(const RecordCommandOutcome& command, StateChanges& changes);
   void apply(const RecordBreakerHealth& command, StateChanges& changes);
+  void apply(const RecordTrace& command, StateChanges& changes);
   /// Also for a FinishUpgrade. It converts the state to the level.
   void apply(const RaiseFormatLevel& command, StateChanges& changes);
 
@@ -141,7 +144,8 @@ class ReplicatedState {
   void mark_events_before_step(TimePoint detected_after);
   void replace_event(StoredEvent event);
   void record_unit_trip(const TripRecord& trip);
-  bool is_plan_current(const CommitMakeup& command) const;
+  void store_closings(std::span<const Closing> closings);
+  TimePoint get_latest_order_time() const;
   void add_trip_order(const TripOrder& order);
   /// Call for a disturbance that the operators of the standing restorations have not seen.
   void cancel_restorations(TimePoint now);
@@ -150,11 +154,12 @@ class ReplicatedState {
 
   /// Returns the description of the action; sets result.status if it cannot take effect.
   std::string execute_request(const CommitOperatorRequest& command, CommandResult& result);
+  void set_output_switch(const SetMonitorOnly& change, const CommitOperatorRequest& command,
+                         CommandResult& result);
   void revise_settings(std::uint64_t expected_revision, const Settings& settings,
                        const Attribution& attribution, CommandResult& result);
   void acknowledge_alarm(const AcknowledgeAlarm& command, const Attribution& attribution);
 
-  /// The one in force.
   const GridModel* model_;
   RetentionLimits limits_;
   TableId provisioned_default_id_;

@@ -4,9 +4,9 @@
 #include <set>
 
 #include "controller/state/feeder_set.hpp"
+#include "controller/state/migration.hpp"
 #include "controller/state/prefix_entry.hpp"
 #include "controller/state/record_revision.hpp"
-#include "controller/state/released_episode.hpp"
 #include "controller/state/replicated_state.hpp"
 #include "controller/state/statements.hpp"
 #include "scheme/protocol/balance_step.hpp"
@@ -159,14 +159,14 @@ std::optional<EventId> revise_events(std::span<EventPointer> events, TimePoint c
     add_stored_report(*stored, history, log);
     if (detected_at >= changed_at) {
       StoredEvent event = *stored;
-      if (!assign_released_episode(event, previous, history, decoded_tables)) {
+      if (!migrate_episode(event, previous, history, decoded_tables)) {
         const EventPrefix prefix = log.find_prefix(log.get_events().back());
         const bool may_join =
             previous != nullptr && is_prefix_continued(*previous, prefix, history) &&
             (previous->episode == stored->episode || !kept_episodes.contains(previous->episode));
         assign_episode(event, may_join ? previous : nullptr, log, prefix, history, decoded_tables);
       }
-      if (is_unverified || event.is_unverified) {
+      if (is_unverified || event.is_unverified || event.is_monitor_only) {
         event.deferred_mw = stored->deferred_mw;
       }
       const bool is_kept = kept_episodes.contains(stored->episode);
@@ -232,7 +232,7 @@ void ReplicatedState::apply(const RecordTrips& command, StateChanges& changes) {
   }
   store_event_statements(command.statements, changes);
   for (TripRecord trip : changes.trips) {
-    if (!trip.event || !trip.event->is_test) {
+    if ((!trip.event || !trip.event->is_test) && trip.outcome != TripOutcome::blocked) {
       // A journal can deliver a trip that a fast clock has dated.
       trip.commanded_at = std::min(trip.commanded_at, command.proposed_at.value_or(no_deadline));
       if (trip.actuator.is_unit()) {
@@ -266,11 +266,13 @@ EventId ReplicatedState::store_event(EventRecord record, bool is_unverified,
 
 EventId ReplicatedState::insert_record(const EventRecord& record, const EventPointer& known,
                                        bool is_unverified, StateChanges& changes) {
-  StoredEvent event = known ? *known
-                            : StoredEvent{.record = record,
-                                          .episode = record.id,
-                                          .is_unverified = is_unverified,
-                                          .stored_at_version = history_.get_newest_version()};
+  StoredEvent event =
+      known ? *known
+            : StoredEvent{.record = record,
+                          .episode = record.id,
+                          .is_unverified = is_unverified,
+                          .stored_at_version = history_.get_newest_version(),
+                          .is_monitor_only = history_.was_monitor_only(record.detected_at)};
   const TimePoint changed_at = std::min(record.detected_at, event.record.detected_at);
   event.record = record;
   if (record.id.is_test) {
@@ -325,7 +327,7 @@ void ReplicatedState::record_targets(const StoredEvent& event, std::span<const F
   const TablePointer table = cause == TripCause::local_default && history_.find_newest_table()
                                  ? history_.find_newest_table()
                                  : history_.find_table(event.entry.table);
-  if (!table || event.is_unverified) {
+  if (!table || event.is_unverified || event.is_monitor_only) {
     return;
   }
   const auto decoded = decoded_tables_.get_table(*table);

@@ -12,6 +12,8 @@ namespace {
 /// Each is an action, so the acknowledgement of a command's alarm outlives the command.
 constexpr std::size_t max_alarm_acknowledgement_count = RetentionLimits{}.action_count;
 constexpr std::size_t max_refusal_count = 4096;
+constexpr std::size_t max_switch_change_count = 64;
+constexpr std::size_t max_described_feeder_count = 8;
 
 FieldCommand start_field_command(const CommitOperatorRequest& command, std::uint64_t id) {
   FieldCommand started{.id = id,
@@ -173,7 +175,11 @@ std::string ReplicatedState::execute_request(const CommitOperatorRequest& comman
             restoration->confirmed_openings.contains(feeder) ? " confirmed" : "",
             std::ranges::binary_search(restoration->forced_feeders, feeder) ? " forced" : ""));
       }
-      return fmt::format("restore feeders {}", fmt::join(names, ", "));
+      const bool is_long_selection = names.size() > max_described_feeder_count &&
+                                     restoration->confirmed_openings.empty() &&
+                                     restoration->forced_feeders.empty();
+      return is_long_selection ? fmt::format("restore {} selected feeders", names.size())
+                               : fmt::format("restore feeders {}", fmt::join(names, ", "));
     }
     for (ZoneId zone = 0; zone < model_->zones.size(); ++zone) {
       if (restoration->zone.value_or(zone) == zone) {
@@ -221,8 +227,43 @@ std::string ReplicatedState::execute_request(const CommitOperatorRequest& comman
     }
     return fmt::format("clear the breaker failure of {}", fmt::join(names, ", "));
   }
+  if (const auto* const change = std::get_if<SetMonitorOnly>(&action)) {
+    set_output_switch(*change, command, result);
+    return change->is_monitor_only ? "switch monitor-only on" : "switch monitor-only off";
+  }
   return fmt::format("override the recovery of controller {}",
                      std::get<OverrideRecovery>(action).controller);
+}
+
+void ReplicatedState::set_output_switch(const SetMonitorOnly& change,
+                                        const CommitOperatorRequest& command,
+                                        CommandResult& result) {
+  const OutputSwitch present = history_.get_output_switch();
+  const OutputSwitch position{
+      change.recovered_change_at.value_or(std::max(command.decided_at, present.changed_at + 1us)),
+      change.is_monitor_only};
+  if (position <= present) {
+    result = {CommandStatus::refused, "the monitor-only switch has been set since"};
+    return;
+  }
+  auto& changes = history_.switch_changes;
+  changes.push_back({position, command.request.attribution});
+  if (changes.size() > max_switch_change_count) {
+    changes.erase(changes.begin());
+  }
+  if (!position.is_monitor_only) {
+    return;
+  }
+  // Nothing that is in progress may continue once the outputs are released.
+  cancel_restorations(command.decided_at);
+  for (const auto& action : history_.actions) {
+    if (const auto& started = action->field_command;
+        started && started->kind != FieldCommandKind::functional_test &&
+        started->outcome.state == CommandState::in_progress && !started->cancelled_at) {
+      update_field_command(history_, action,
+                           [&](FieldCommand& stored) { stored.cancelled_at = command.decided_at; });
+    }
+  }
 }
 
 void ReplicatedState::revise_settings(std::uint64_t expected_revision, const Settings& settings,

@@ -212,6 +212,7 @@ ExpiredRecords apply_retention(History& history, const RetentionLimits& limits) 
   expired.other_trips = keep_last_shared(history.other_trips, limits.other_trip_count);
   expired.uncommanded_openings =
       keep_last_shared(history.uncommanded_openings, limits.other_trip_count);
+  expired.closings = keep_last_shared(history.closings, limits.closing_count);
   return expired;
 }
 

@@ -25,6 +25,9 @@ struct RetentionLimits {
   std::size_t test_table_bytes = std::size_t{1} << 20;
   /// For the versions that silent detectors hold, from the latest silence backwards.
   std::size_t silence_table_bytes = std::size_t{4} << 20;
+  /// For the newest trace segments.
+  std::size_t trace_bytes = std::size_t{8} << 20;
+  std::size_t closing_count = 100'000;
 };
 
 /// What one command has moved out of the history, oldest first.
@@ -36,12 +39,13 @@ struct ExpiredRecords {
   /// ModelRevision::grid is null after a snapshot.
   std::vector<ModelPointer> models;
   std::vector<StoredOpening> uncommanded_openings;
+  std::vector<Closing> closings;
 
   bool is_empty() const {
     return events.empty() && other_trips.empty() && settings.empty() && actions.empty() &&
-           models.empty() && uncommanded_openings.empty();
+           models.empty() && uncommanded_openings.empty() && closings.empty();
   }
-  RAS_FIELDS(events, other_trips, settings, actions, models, uncommanded_openings)
+  RAS_FIELDS(events, other_trips, settings, actions, models, uncommanded_openings, closings)
 };
 
 /// By the log index of the command.

@@ -4,13 +4,17 @@
 
 #include "arming/ac/ac_check.hpp"
 #include "arming/ac/ac_pairs.hpp"
-#include "arming/sort_unique.hpp"
+#include "arming/optimization/table_plan.hpp"
+#include "base/sort_unique.hpp"
+#include "controller/tables/table_parameters.hpp"
 
 namespace ras {
 namespace {
 
 /// Each check solves one slice of the pairs, so that they hardly delay the singles' results.
 constexpr std::uint32_t pair_slice_count = 8;
+/// While only the load drifts, a check is followed by a pause of this multiple of its duration.
+constexpr int ac_pause_factor = 3;
 
 /// Solves one slice with the table's entries. The other slices keep their previous results.
 void check_pair_slice(const GridModel& model, const StoredTable& table, const AcFindings* previous,
@@ -40,13 +44,25 @@ void AcChecker::adopt_model(const GridModel& successor) {
   findings_.reset();
 }
 
+bool AcChecker::has_changed(const History& history, const KeptPlans& plans) const {
+  return !findings_ || started_revision_ != history.settings.back()->revision || !started_plan_ ||
+         !plans.plan || !has_same_topology(*started_plan_, *plans.plan);
+}
+
 std::optional<Computation> AcChecker::start_check(std::shared_ptr<const GridSnapshot> snapshot,
                                                   const History& history, KeptPlans plans) {
   if (!model_->ac || is_running_ || snapshot == started_snapshot_) {
     return std::nullopt;
   }
+  if (has_changed(history, plans)) {
+    steady_check_count_ = 0;
+  } else if (snapshot->time < due_at_ && snapshot->time >= started_snapshot_->time) {
+    return std::nullopt;
+  }
+  ++steady_check_count_;
   is_running_ = true;
   started_snapshot_ = snapshot;
+  started_plan_ = plans.plan;
   started_revision_ = history.settings.back()->revision;
   return Computation{
       ComputationKind::ac_check,
@@ -57,7 +73,7 @@ std::optional<Computation> AcChecker::start_check(std::shared_ptr<const GridSnap
         const ComputedTable credited = decode_stored_table(*local_default);
         const ComputeOptions options =
             plans.add_to({.default_table = &credited,
-                          .thread_count = (thread_count + 1) / 2,
+                          .thread_count = get_periodic_thread_count(thread_count),
                           .uses_level_1_rule = uses_level_1_rule(level),
                           .ac_corrections = previous ? &previous->corrections : nullptr});
         auto findings = std::make_shared<AcFindings>(
@@ -71,8 +87,14 @@ std::optional<Computation> AcChecker::start_check(std::shared_ptr<const GridSnap
       }};
 }
 
-void AcChecker::handle_result(ComputationResult result) {
+void AcChecker::handle_result(ComputationResult result, std::optional<TimePoint> now) {
   is_running_ = false;
+  if (started_snapshot_ && now) {
+    const Duration max_pause = steady_check_count_ <= pair_slice_count
+                                   ? TableParameters::max_early_ac_pause
+                                   : TableParameters::max_ac_pause;
+    due_at_ = *now + std::min(max_pause, ac_pause_factor * (*now - started_snapshot_->time));
+  }
   findings_ = started_snapshot_ ? std::move(result.ac_findings) : nullptr;
   findings_revision_ = started_revision_;
 }

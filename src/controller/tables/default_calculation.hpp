@@ -1,7 +1,7 @@
 #pragma once
 
-#include "arming/reporting/table_details.hpp"
-#include "arming/settings.hpp"
+#include "arming/types/settings.hpp"
+#include "arming/types/table_details.hpp"
 
 namespace ras {
 

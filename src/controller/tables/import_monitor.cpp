@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "arming/import_limit/import_search.hpp"
+#include "controller/tables/table_parameters.hpp"
 
 namespace ras {
 
@@ -15,10 +16,8 @@ struct ImportStudy {
 
 namespace {
 
-constexpr Duration min_search_interval = 10s;
 /// On an unchanged grid, searches take at most one part in this many of one processor's time.
 constexpr int idle_time_factor = 4;
-constexpr Duration max_search_interval = 60s;
 
 ComputationResult run_next_probe(ImportStudy study) {
   study.search.run_probe();
@@ -69,8 +68,9 @@ std::optional<Computation> ImportMonitor::handle_result(ComputationResult result
                        }};
   }
   is_running_ = false;
-  interval_ = std::clamp<Duration>(idle_time_factor * (now - started_at_), min_search_interval,
-                                   max_search_interval);
+  interval_ = std::clamp<Duration>(idle_time_factor * (now - started_at_),
+                                   TableParameters::min_import_search_interval,
+                                   TableParameters::max_import_search_interval);
   if (!has_ended) {
     limit_ = result.import_study->search.get_limit(result.import_study->revisions);
     has_unpublished_limit_ = true;

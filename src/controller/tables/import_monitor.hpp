@@ -2,7 +2,7 @@
 
 #include "arming/estimation/grid_snapshot.hpp"
 #include "arming/import_limit/import_verdict.hpp"
-#include "controller/computation.hpp"
+#include "controller/types/computation.hpp"
 
 namespace ras {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "arming/settings.hpp"
+#include "arming/types/settings.hpp"
 #include "controller/state/committed_table.hpp"
 
 namespace ras {

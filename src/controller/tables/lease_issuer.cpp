@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "controller/ticks.hpp"
+#include "controller/types/ticks.hpp"
 #include "scheme/protocol/episode.hpp"
 #include "scheme/protocol/lease.hpp"
 
@@ -66,6 +66,7 @@ TimePoint LeaseIssuer::find_promised_time(TimePoint now) {
 void LeaseIssuer::record_proposal(Version version, TimePoint activation_time, TimePoint now) {
   enter_term(now);
   term_.proposed_activations[version] = activation_time;
+  term_.rollouts.record_proposal(version, field_monitor_.get_health().detectors, now);
 }
 
 TimePoint LeaseIssuer::find_request_time() const {
@@ -105,8 +106,8 @@ Lease LeaseIssuer::make_lease(bool needs_early_activation, TimePoint now) {
   }
   const TimePoint promised_time = find_promised_time(now);
   if (needs_early_activation) {
-    lease.valid_until = std::min(lease.valid_until, now + get_activation_lead());
-    lease.is_reply_requested = promised_time > now + get_activation_lead();
+    lease.valid_until = std::min(lease.valid_until, now + get_urgent_lead());
+    lease.is_reply_requested = promised_time > now + get_urgent_lead();
   }
   const bool is_complete = retirements_.list_versions(now, lease);
   const auto& detectors = field_monitor_.get_health().detectors;

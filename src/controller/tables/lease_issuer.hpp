@@ -5,15 +5,18 @@
 #include <deque>
 
 #include "controller/tables/retirement_tracker.hpp"
+#include "controller/tables/rollout_meter.hpp"
 
 namespace ras {
 
 class LeaseIssuer {
  public:
-  LeaseIssuer(const ControllerContext& context, const FieldMonitor& field_monitor, raft::Node& raft)
+  using Context = ContextOf<uses::State, uses::Consensus, uses::Clock, uses::Output>;
+
+  LeaseIssuer(const Context& context, const FieldMonitor& field_monitor, raft::Node& raft)
       : context_(context), field_monitor_(field_monitor), raft_(raft) {}
 
-  /// While needs_early_activation, it revokes every promise beyond the activation lead.
+  /// While needs_early_activation, it revokes every promise beyond the urgent lead.
   void advance(bool needs_early_activation, TimePoint now);
   /// No table may activate before this time, since a detector can rely on a promise until then.
   /// Only for a ready leader.
@@ -21,6 +24,7 @@ class LeaseIssuer {
   /// Call for each version that this leader proposes. It promises nothing beyond activation_time
   /// until the version is committed.
   void record_proposal(Version version, TimePoint activation_time, TimePoint now);
+  Duration get_urgent_lead() const { return term_.rollouts.get_urgent_lead(); }
 
  private:
   struct PendingRead {
@@ -39,6 +43,7 @@ class LeaseIssuer {
     std::deque<PendingRead> reads;
     TimePoint confirmed_at{};
     std::map<Version, TimePoint> proposed_activations;
+    RolloutMeter rollouts;
   };
 
   /// The latest successor time of any committed table.
@@ -51,7 +56,7 @@ class LeaseIssuer {
   Lease make_lease(bool needs_early_activation, TimePoint now);
   bool is_worth_sending(const Lease& lease, TimePoint request_time, TimePoint now) const;
 
-  const ControllerContext& context_;
+  Context context_;
   const FieldMonitor& field_monitor_;
   raft::Node& raft_;
   RetirementTracker retirements_{context_, field_monitor_};

@@ -3,21 +3,16 @@
 #include <utility>
 
 #include "arming/ac/ac_check.hpp"
-#include "arming/table_plan.hpp"
+#include "arming/optimization/table_plan.hpp"
 #include "arming/units/unit_availability.hpp"
+#include "controller/tables/table_parameters.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
 namespace {
 
-/// Drift changes the best units and the triples' feeders only slowly. See journal/kept-plan.md.
-constexpr Duration min_search_interval = 60s;
 /// A slow host spends at most this part of its time on one kind of periodic search.
 constexpr int max_duty_divisor = 10;
-
-std::size_t get_background_thread_count(std::size_t thread_count) {
-  return (thread_count + 1) / 2;
-}
 
 bool is_recent(TimePoint plan_time, TimePoint snapshot_time) {
   return std::chrono::abs(snapshot_time - plan_time) < timing::table_life;
@@ -52,8 +47,10 @@ std::shared_ptr<const TablePlan> CommittedPlan::extract_plan() const {
   if (!revision) {
     return nullptr;
   }
-  return std::make_shared<const TablePlan>(
-      extract_single_plan(decode_stored_table(*table), revision->settings));
+  const ComputedTable computed = decode_stored_table(*table);
+  auto plan = std::make_shared<TablePlan>(extract_single_plan(computed, revision->settings));
+  extract_pair_plan(computed, *plan);
+  return plan;
 }
 
 bool PlanKeeper::Search::try_start(TimePoint now) {
@@ -127,11 +124,11 @@ Computation PlanKeeper::make_unit_search(const TableInputs& inputs) const {
             settled.storm_units_mw.clear();
             return ComputationResult{
                 .kind = ComputationKind::unit_search,
-                .unit_candidates = std::make_shared<const UnitCandidates>(search_checked_candidates(
-                    model, settled, plans.plan->settings,
-                    plans.add_to({.default_table = &credited,
-                                  .thread_count = get_background_thread_count(thread_count),
-                                  .overdue_token = stop_token})))};
+                .unit_candidates = std::make_shared<const UnitCandidates>(
+                    search_checked_candidates(model, settled, plans.plan->settings,
+                                              plans.add_to({.default_table = &credited,
+                                                            .thread_count = (thread_count + 1) / 2,
+                                                            .overdue_token = stop_token})))};
           }};
 }
 
@@ -149,7 +146,7 @@ Computation PlanKeeper::make_triple_search(const TableInputs& inputs,
                 .triple_plan = search_triple_plan(
                     model, *snapshot, plans.plan->settings,
                     plans.add_to({.default_table = &credited,
-                                  .thread_count = get_background_thread_count(thread_count),
+                                  .thread_count = get_periodic_thread_count(thread_count),
                                   .uses_level_1_rule = uses_level_1_rule(level),
                                   .overdue_token = stop_token,
                                   .ac_corrections = &corrections}))};
@@ -160,7 +157,8 @@ void PlanKeeper::handle_search(ComputationResult result, TimePoint now) {
   Search& search = result.kind == ComputationKind::unit_search ? unit_search_ : triple_search_;
   search.is_running = false;
   search.earliest_at = search.started_at + max_duty_divisor * (now - search.started_at);
-  search.due_at = std::max(search.earliest_at, search.started_at + min_search_interval);
+  search.due_at =
+      std::max(search.earliest_at, search.started_at + TableParameters::min_plan_search_interval);
   if (search.stop_source.stop_requested()) {
     return;
   }

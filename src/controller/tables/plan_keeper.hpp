@@ -2,10 +2,16 @@
 
 #include <stop_token>
 
-#include "arming/compute_table.hpp"
-#include "controller/computation.hpp"
+#include "arming/calculation/compute_table.hpp"
+#include "controller/types/computation.hpp"
 
 namespace ras {
+
+/// For background work that recurs while the grid is steady. With its pauses, each kind then takes
+/// about one processor at most.
+inline std::size_t get_periodic_thread_count(std::size_t thread_count) {
+  return std::min<std::size_t>(4, (thread_count + 1) / 2);
+}
 
 /// What a table takes from earlier calculations. Any of it may be null. It is immutable, so any
 /// thread may read it.
@@ -18,7 +24,7 @@ struct KeptPlans {
   ComputeOptions add_to(ComputeOptions options) const;
 };
 
-/// The single entries of a committed table, for a controller that has not computed it.
+/// The plan of a committed table, for a controller that has not computed it.
 struct CommittedPlan {
   TablePointer table;
   std::shared_ptr<const SettingsRevision> revision;

@@ -46,27 +46,8 @@ std::optional<TimePoint> RetirementTracker::find_unanimous_time(const TableId& n
   return time;
 }
 
-// A detector that is heard but receives no tables soon sheds on a roster of its own side. Its event
-// then takes feeders out of a later event's targets without opening them, so none may trip early.
-void RetirementTracker::find_detectors_without_tables() {
-  // A restart or a lost push takes less.
-  constexpr Duration min_time_behind = 900ms;
-  may_name_roster_ = false;
-  for (const NodeHealth& detector : field_monitor_.get_health().detectors) {
-    const TimePoint heard_at = std::ranges::max(detector.heard_at);
-    const TablePointer active = context_.get_history().find_active_table(heard_at);
-    if (detector.is_silent || !active || detector.heartbeat.newest_table >= active->image.id) {
-      behind_since_.erase(detector.node.index);
-    } else {
-      const auto since = behind_since_.try_emplace(detector.node.index, heard_at).first;
-      may_name_roster_ |= heard_at >= since->second + min_time_behind;
-    }
-  }
-}
-
 void RetirementTracker::advance(TimePoint now) {
   const History& history = context_.get_history();
-  find_detectors_without_tables();
   std::erase_if(unanimous_since_, [&](const auto& item) {
     return std::chrono::abs(now - item.first.snapshot_time) > timing::table_retention;
   });
@@ -110,7 +91,7 @@ bool RetirementTracker::list_versions(TimePoint now, Lease& lease) const {
   const bool is_complete = lease.versions.size() <= Lease::max_version_count;
   lease.versions.resize(std::min(lease.versions.size(), Lease::max_version_count));
   std::ranges::reverse(lease.versions);
-  return is_complete && !may_name_roster_ && !is_within_life(unknown_table_, now) &&
+  return is_complete && !is_within_life(unknown_table_, now) &&
          !is_within_life(unknown_table_, listed_from);
 }
 

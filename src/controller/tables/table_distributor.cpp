@@ -3,9 +3,10 @@
 #include <ranges>
 
 #include "controller/tables/unicast_push.hpp"
-#include "controller/ticks.hpp"
+#include "controller/types/ticks.hpp"
 #include "scheme/protocol/certificates.hpp"
 #include "scheme/protocol/fragment_relay.hpp"
+#include "scheme/protocol/push_pacing.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
@@ -27,8 +28,12 @@ Duration get_max_push_wait() {
   return timing::push_pacing + timing::trip_deadline;
 }
 
-/// On both planes together.
-std::size_t count_datagrams(const OutgoingMessage& message) {
+/// On both planes together. In an extended push, the common section is no burst: it counts more,
+/// since it also crosses the substations' thinner links.
+std::size_t count_datagrams(const OutgoingMessage& message, bool is_extended) {
+  if (is_extended && message.destination == Destination::to_everyone()) {
+    return 4 * plane_count;
+  }
   return message.recipients.empty() ? plane_count : message.recipients.size();
 }
 
@@ -80,7 +85,7 @@ std::optional<VersionPushed> TableDistributor::advance(TimePoint now) {
   const auto tick_count = static_cast<std::size_t>(std::clamp<std::int64_t>(
       (elapsed + ticks::fast / 2) / ticks::fast, 1, max_joined_tick_count));
   for (std::size_t count = 0; count < tick_count * datagrams_per_tick_ && !queue_.empty();) {
-    count += count_datagrams(queue_.front());
+    count += count_datagrams(queue_.front(), push_extension_ > Duration{});
     context_.outbox.messages.push_back(std::move(queue_.front()));
     queue_.pop_front();
   }
@@ -103,6 +108,7 @@ void TableDistributor::update_served_tables(TimePoint now) {
   }
   if (newest && is_servable(newest->image.id) && !server_.find_fragments(newest->image.id)) {
     newest_served_at_ = now;
+    push_extension_ = get_push_extension(newest->image);
   }
   std::set<TableId> served;
   is_any_table_uncertified_ = false;
@@ -158,26 +164,34 @@ bool TableDistributor::serve_table(const TableImage& image, TimePoint now) {
 
 void TableDistributor::start_push(const StoredTable& table, TimePoint now) {
   pushed_ = {context_.consensus.term, table.image.id};
-  unannounced_ = {table.image.id.version, table.image.header.activation_time};
+  unannounced_ = {table.image.id.version, table.image.header.activation_time,
+                  table.image.id.snapshot_time, table.settings_revision};
   const std::vector<TableFragment>& fragments = *server_.find_fragments(table.image.id);
-  queue_ =
-      unicast_rate_mbit_s_
-          ? plan_unicast_push(fragments,
-                              make_push_topology(context_.model, health_, table.image.header, now),
-                              *unicast_rate_mbit_s_)
-          : plan_multicast_push(fragments);
+  queue_ = unicast_rate_mbit_s_
+               ? plan_unicast_push(
+                     fragments,
+                     make_push_topology(context_.get_model(), health_, table.image.header, now),
+                     *unicast_rate_mbit_s_)
+               : plan_multicast_push(fragments);
+  push_extension_ = get_push_extension(table.image);
   std::size_t datagram_count = 0;
   for (const OutgoingMessage& message : queue_) {
-    datagram_count += count_datagrams(message);
+    datagram_count += count_datagrams(message, push_extension_ > Duration{});
   }
-  constexpr std::size_t tick_count = timing::push_pacing / ticks::fast;
+  const auto tick_count =
+      static_cast<std::size_t>((timing::push_pacing + push_extension_) / ticks::fast);
   datagrams_per_tick_ =
       std::min((datagram_count + tick_count - 1) / tick_count, max_datagrams_per_tick);
 }
 
+Duration TableDistributor::get_push_extension(const TableImage& image) const {
+  return unicast_rate_mbit_s_ ? Duration{} : ras::get_push_extension(image);
+}
+
 bool TableDistributor::is_push_in_progress(TimePoint now) const {
   const Duration elapsed = std::chrono::abs(now - newest_served_at_);
-  const Duration duration = max_push_duration + (unicast_rate_mbit_s_ ? get_relay_delay() : 0ms);
+  const Duration duration =
+      max_push_duration + (unicast_rate_mbit_s_ ? get_relay_delay() : push_extension_);
   return !queue_.empty() || elapsed < duration ||
          (elapsed < duration + get_max_push_wait() &&
           registry_.has_event_within(elapsed + timing::trip_deadline, now));

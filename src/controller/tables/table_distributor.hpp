@@ -5,8 +5,8 @@
 #include <set>
 
 #include "controller/commands/endorser.hpp"
-#include "controller/controller_view.hpp"
 #include "controller/tracking/event_registry.hpp"
+#include "controller/types/controller_view.hpp"
 #include "scheme/protocol/table_server.hpp"
 
 namespace ras {
@@ -16,6 +16,8 @@ using FragmentSigner = std::function<void(std::span<TableFragment>)>;
 struct VersionPushed {
   Version version = default_version;
   TimePoint activation_time{};
+  TimePoint snapshot_time{};
+  std::uint64_t settings_revision = 0;
 };
 
 /// Serves the committed tables to the field. Every controller answers requests. The leader also
@@ -23,9 +25,11 @@ struct VersionPushed {
 /// halfway.
 class TableDistributor {
  public:
+  using Context = ContextOf<uses::State, uses::Consensus, uses::Output>;
+
   /// unicast_rate_mbit_s is absent on a network with multicast.
-  TableDistributor(const ControllerContext& context, const EventRegistry& registry,
-                   const FieldHealth& health, Endorser& endorser, FragmentSigner sign_fragments,
+  TableDistributor(const Context& context, const EventRegistry& registry, const FieldHealth& health,
+                   Endorser& endorser, FragmentSigner sign_fragments,
                    std::optional<double> unicast_rate_mbit_s)
       : context_(context),
         registry_(registry),
@@ -51,12 +55,13 @@ class TableDistributor {
   void update_served_tables(TimePoint now);
   /// A follower assumes that the leader started the push when the table was committed.
   bool is_push_in_progress(TimePoint now) const;
+  Duration get_push_extension(const TableImage& image) const;
   /// Returns false while the table lacks a majority's signatures.
   bool serve_table(const TableImage& image, TimePoint now);
   std::vector<TableFragment>& get_unserved_fragments(const TableImage& image);
   void start_push(const StoredTable& table, TimePoint now);
 
-  const ControllerContext& context_;
+  Context context_;
   const EventRegistry& registry_;
   const FieldHealth& health_;
   Endorser& endorser_;
@@ -75,6 +80,8 @@ class TableDistributor {
   std::optional<VersionPushed> unannounced_;
   std::deque<OutgoingMessage> queue_;
   std::size_t datagrams_per_tick_ = 0;
+  /// Of the newest version.
+  Duration push_extension_{};
   TimePoint push_started_at_{};
   TimePoint advanced_at_{};
   /// When the newest version was added to server_.

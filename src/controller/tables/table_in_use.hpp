@@ -1,6 +1,6 @@
 #pragma once
 
-#include "controller/controller_view.hpp"
+#include "controller/types/controller_view.hpp"
 
 namespace ras {
 

@@ -4,16 +4,13 @@
 
 #include "arming/estimation/table_deviation.hpp"
 #include "controller/estimation/state_estimator.hpp"
+#include "controller/tables/table_parameters.hpp"
 #include "scheme/protocol/episode_entry.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
 namespace {
 
-/// The next table is compared from this long before its activation, so that the alarm is on by
-/// then. If feeders close at the activation, the alarm is due sooner: an event that is still on its
-/// way to the substations meets closed feeders with the earlier table.
-constexpr Duration lookahead_margin = 300ms;
 /// With fewer trusted feeders than this share, some zones have none to be estimated from.
 constexpr double min_trusted_share = 0.1;
 
@@ -28,7 +25,7 @@ bool TableMonitor::advance(TimePoint now) {
   const GridSnapshot grid = context_.estimator.take_snapshot(now);
   const History& history = context_.get_history();
   std::optional<std::string> deviation = compare_with_grid(grid, now);
-  const Duration lookahead = timing::arrival_bound + lookahead_margin;
+  const Duration lookahead = timing::arrival_bound + TableParameters::lookahead_margin;
   if (!deviation && history.find_active_table(now + lookahead) != history.find_active_table(now)) {
     deviation = compare_with_grid(grid, now + lookahead);
   }
@@ -59,7 +56,7 @@ std::optional<std::string> TableMonitor::compare_with_grid(const GridSnapshot& g
                        trusted_count, grid.feeders.size());
   }
   const auto deviation =
-      describe_deviation(context_.model, *details_cache_.get_details(*table),
+      describe_deviation(context_.get_model(), *details_cache_.get_details(*table),
                          grid.time - table->image.id.snapshot_time, grid, contingencies);
   return deviation ? std::optional(fmt::format("{}, compared with version {}", *deviation,
                                                table->image.id.version))

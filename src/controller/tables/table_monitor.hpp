@@ -1,6 +1,7 @@
 #pragma once
 
-#include "controller/tables/details_cache.hpp"
+#include "controller/state/details_cache.hpp"
+#include "controller/tables/table_parameters.hpp"
 #include "controller/tracking/event_registry.hpp"
 
 namespace ras {
@@ -8,8 +9,9 @@ namespace ras {
 /// Compares the telemetry with the table in force, which is the one that an event would use now.
 class TableMonitor {
  public:
-  TableMonitor(const ControllerContext& context, const EventRegistry& registry,
-               DetailsCache& details_cache)
+  using Context = ContextOf<uses::State, uses::Estimator>;
+
+  TableMonitor(const Context& context, const EventRegistry& registry, DetailsCache& details_cache)
       : context_(context), registry_(registry), details_cache_(details_cache) {}
 
   /// Returns whether a deviation has begun or ended.
@@ -27,10 +29,10 @@ class TableMonitor {
   /// With the table that is in force at the time.
   std::optional<std::string> compare_with_grid(const GridSnapshot& grid, TimePoint time) const;
 
-  const ControllerContext& context_;
+  Context context_;
   const EventRegistry& registry_;
   DetailsCache& details_cache_;
-  RateLimit comparisons_{90ms};
+  RateLimit comparisons_{TableParameters::comparison_interval};
   /// The latest comparison that began with no deviation.
   TimePoint matched_at_{};
   TimePoint compared_at_{};

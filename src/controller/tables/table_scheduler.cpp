@@ -1,31 +1,29 @@
 #include "controller/tables/table_scheduler.hpp"
 
-#include "arming/analysis/surplus_limit.hpp"
-#include "arming/compute_table.hpp"
+#include "arming/calculation/compute_table.hpp"
 #include "arming/estimation/island_views.hpp"
+#include "arming/estimation/model_conversion.hpp"
 #include "arming/estimation/operating_point.hpp"
 #include "arming/estimation/table_deviation.hpp"
-#include "arming/local_default/default_entry.hpp"
-#include "arming/model_conversion.hpp"
+#include "arming/network/surplus_limit.hpp"
+#include "arming/optimization/default_entry.hpp"
+#include "arming/optimization/table_plan.hpp"
 #include "arming/reporting/explain.hpp"
-#include "arming/table_plan.hpp"
 #include "base/time_units.hpp"
 #include "controller/estimation/state_estimator.hpp"
 #include "controller/tables/default_calculation.hpp"
 #include "controller/tables/interim_default.hpp"
-#include "controller/ticks.hpp"
+#include "controller/tables/table_parameters.hpp"
+#include "controller/types/ticks.hpp"
 #include "scheme/protocol/lease.hpp"
+#include "scheme/protocol/push_pacing.hpp"
 #include "scheme/protocol/table_image.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/default_codec.hpp"
-#include "scheme/table/entry.hpp"
 
 namespace ras {
 namespace {
 
-/// A slot is still taken this close to its activation: a table that is a little late is better than
-/// none for another period.
-constexpr Duration min_snapshot_lead = 600ms;
 /// A table that is ready sooner waits until this long before its activation, and is computed again
 /// if the grid has changed. The rest is for the commit, the push, repairs and acknowledgements.
 Duration get_proposal_lead() {
@@ -39,8 +37,6 @@ Duration get_overdue_time(bool is_large_grid) {
 Duration get_min_stall_time() {
   return timing::table_life / 4;
 }
-/// Two snapshots further apart than this are not of the same grid.
-constexpr Duration max_comparable_skew = 200ms;
 /// An event between two controllers' snapshots makes them differ once.
 constexpr std::size_t alarmed_difference_count = 3;
 /// The frequency does not wander by this much between a snapshot and the proposal of its table.
@@ -59,12 +55,12 @@ bool has_same_content(const StoredTable& first, const StoredTable& second) {
 /// Whether a supply that is in service in snapshot has a site from which no node is heard. One that
 /// was heard once the events before the snapshot had expired counts as heard: it has none to
 /// report.
-bool has_unheard_supply(const ControllerContext& context, const GridSnapshot& snapshot,
+bool has_unheard_supply(const EstimateContext& context, const GridSnapshot& snapshot,
                         TimePoint now) {
   const TimePoint checked_at = std::min(
       now, snapshot.time + timing::event_life + context.estimator.parameters.isolation_timeout);
-  for (ContingencyId id = 0; id < context.model.contingencies.size(); ++id) {
-    const Contingency& contingency = context.model.contingencies[id];
+  for (ContingencyId id = 0; id < context.get_model().contingencies.size(); ++id) {
+    const Contingency& contingency = context.get_model().contingencies[id];
     if (contingency.kind != ContingencyKind::line && !contingency.is_retired &&
         snapshot.generators[contingency.element].mw > 0 &&
         context.estimator.nodes.is_site_isolated(id, checked_at)) {
@@ -74,15 +70,15 @@ bool has_unheard_supply(const ControllerContext& context, const GridSnapshot& sn
   return false;
 }
 
-bool has_frequency_fallen(const ControllerContext& context, const GridSnapshot& snapshot,
+bool has_frequency_fallen(const TelemetryContext& context, const GridSnapshot& snapshot,
                           TimePoint now) {
-  const FrequencyModel& model = context.model.frequency;
+  const FrequencyModel& model = context.get_model().frequency;
   const auto trend =
       context.telemetry.get_frequency_meter().compute_trend(model, now, get_max_report_gap());
   double expected_drop_hz = std::max(0.0, model.nominal_hz - snapshot.frequency_hz);
   // A high frequency can continue to fall towards nominal without a loss, and its rate changes.
   if (expected_drop_hz == 0) {
-    const FrequencyTrend earlier = estimate_frequency_trend(context.model, snapshot);
+    const FrequencyTrend earlier = estimate_frequency_trend(context.get_model(), snapshot);
     expected_drop_hz = std::min(
         0.0, earlier.drop_hz + min_loss_drop_hz +
                  std::max(0.0, earlier.drop_rate_hz_per_s) * to_seconds(now - snapshot.time));
@@ -104,7 +100,7 @@ std::vector<ContingencyId> list_open_elements(const GridModel& model,
 }
 
 /// The feeders that the newest table has made available in its capped zones.
-std::vector<FeederId> list_capped_feeders(const ControllerContext& context,
+std::vector<FeederId> list_capped_feeders(const StateContext& context,
                                           DetailsCache& details_cache) {
   const TablePointer table = context.get_history().find_newest_table();
   const auto revision =
@@ -114,8 +110,8 @@ std::vector<FeederId> list_capped_feeders(const ControllerContext& context,
   }
   const auto details = details_cache.get_details(*table);
   std::vector<FeederId> feeders;
-  for (FeederId feeder = 0; feeder < context.model.feeders.size(); ++feeder) {
-    if (revision->settings.zone_caps_mw.contains(context.model.get_feeder_zone(feeder)) &&
+  for (FeederId feeder = 0; feeder < context.get_model().feeders.size(); ++feeder) {
+    if (revision->settings.zone_caps_mw.contains(context.get_model().get_feeder_zone(feeder)) &&
         !std::ranges::binary_search(details->unavailable_feeders, feeder)) {
       feeders.push_back(feeder);
     }
@@ -123,22 +119,12 @@ std::vector<FeederId> list_capped_feeders(const ControllerContext& context,
   return feeders;
 }
 
-/// The settings with the zone priorities of order_table, unless that is null.
-Settings keep_zone_priorities(Settings settings, const TablePointer& order_table) {
-  if (order_table) {
-    const std::vector<float> costs = decode_stored_details(*order_table).zone_costs;
-    std::ranges::transform(costs, settings.zone_priorities.begin(), [&](float cost) {
-      return std::ranges::count_if(costs, [&](float other) { return other < cost; });
-    });
-  }
-  return settings;
-}
-
 TableHeader make_default_header(const std::optional<EventSources>& event_sources,
                                 const std::map<SubstationId, ZoneId>& substation_zones,
-                                const Settings& settings, FormatLevel level) {
+                                const Settings& settings, const History& history) {
   TableHeader header{.event_sources = event_sources, .substation_zones = substation_zones};
-  header.format_level = level;
+  header.format_level = history.format_level;
+  header.output_switch = history.get_output_switch();
   if (event_sources) {
     header.protected_feeders = settings.protected_feeders;
   }
@@ -147,34 +133,10 @@ TableHeader make_default_header(const std::optional<EventSources>& event_sources
 
 }  // namespace
 
-ComputedTable compute_single_entries(const GridModel& model, const GridSnapshot& snapshot,
-                                     const Settings& settings, const StoredTable& local_default,
-                                     const TablePointer& newest, const TablePlan* kept_plan) {
-  const ComputedTable credited = decode_stored_table(local_default);
-  UnitCandidates candidates(model.contingencies.size());
-  if (newest && kept_plan == nullptr && !model.trippable_units.empty()) {
-    const ComputedTable computed = decode_stored_table(*newest);
-    for (ContingencyId id = 0; id < candidates.size(); ++id) {
-      if (UnitSet units = get_test_units(computed.table.common, id); !units.empty()) {
-        candidates[id] = {std::move(units)};
-      }
-    }
-  }
-  return compute_corrected_table(
-      model, snapshot, settings,
-      {.default_table = &credited,
-       .includes_combinations = false,
-       .uses_level_1_rule = !newest || uses_level_1_rule(newest->image.header.format_level),
-       .unit_candidates = &candidates,
-       .kept_plan = kept_plan},
-      *inherit_stored_findings(model, newest));
-}
-
 void TableScheduler::adopt_model(const GridModel& earlier) {
-  const GridModel& model = context_.model;
+  const GridModel& model = context_.get_model();
   drift_meter_.adopt_model(model);
-  ac_checker_.adopt_model(model);
-  cancel_searches();
+  calculator_.adopt_model(model);
   if (latest_snapshot_) {
     planned_snapshot_ = convert_snapshot(earlier, model, std::move(planned_snapshot_), false);
     latest_snapshot_ = std::make_shared<const GridSnapshot>(
@@ -213,14 +175,19 @@ void TableScheduler::advance(bool has_good_inputs, TimePoint now) {
   }
   // An overdue table holds every event and ages the one in use, so it is finished with what it has.
   if (is_computing_table_ &&
-      now - slot_.snapshot_time >= get_overdue_time(plan_keeper_.defers_triples())) {
+      now - slot_.snapshot_time >= get_overdue_time(calculator_.defers_triples())) {
     overdue_source_.request_stop();
   }
   compare_with_leader();
   if (!monitor_.get_deviation()) {
     urgent_table_count_ = 0;
   }
-  if (has_good_inputs && !is_computing_table_ && is_urgent_table_due(now)) {
+  const bool is_urgent = has_good_inputs && is_urgent_table_due(now);
+  is_urgent_table_waiting_ = is_urgent && is_computing_table_;
+  if (is_urgent_table_waiting_) {
+    // The urgent table replaces this one.
+    overdue_source_.request_stop();
+  } else if (is_urgent) {
     start_urgent_table(now);
   }
   review_candidate(now);
@@ -255,7 +222,7 @@ bool TableScheduler::is_urgent_table_due(TimePoint now) const {
   const History& history = context_.get_history();
   const TablePointer active = history.find_active_table(now);
   // A detector takes a table of level 0 to be the latest until its successor is due.
-  if (!context_.consensus.is_ready_leader || !active || needs_early_activation() ||
+  if (!context_.consensus.is_ready_leader || !active || is_urgent_table_in_progress() ||
       active->image.header.format_level == FormatLevel::level_0) {
     return false;
   }
@@ -265,7 +232,8 @@ bool TableScheduler::is_urgent_table_due(TimePoint now) const {
       revision != latest.settings_revision && revision != urgent_revision_;
   // The table in force deviates until the one that corrects it is active.
   const bool has_new_deviation = urgent_table_count_ < max_urgent_table_count &&
-                                 monitor_.get_deviation_time() == now &&
+                                 (monitor_.get_deviation_time() == now ||
+                                  (is_urgent_table_waiting_ && monitor_.get_deviation())) &&
                                  !(latest.is_urgent && now < latest.activation_time);
   // An event is open against the table in force. A restoration closes at a scheduled activation.
   return (has_new_settings || has_new_deviation) &&
@@ -298,8 +266,9 @@ void TableScheduler::start_table(TimePoint now) {
   // on one version. That does not hold for a table that recloses feeders: it is wrong from its
   // activation until its close orders arrive.
   const bool is_first_of_term = slot.term != 0 && slot.term != slot_.term;
-  if (lead >= min_snapshot_lead || (is_first_of_term && lead >= 2 * timing::trip_deadline &&
-                                    !restorations_.has_pending_feeders(now))) {
+  if (lead >= TableParameters::min_snapshot_lead ||
+      (is_first_of_term && lead >= 2 * timing::trip_deadline &&
+       !restorations_.has_pending_feeders(now))) {
     take_snapshot(slot);
     start_computation();
   }
@@ -315,34 +284,22 @@ void TableScheduler::take_snapshot(const Slot& slot) {
 
 void TableScheduler::start_computation() {
   candidate_.reset();
-  is_computing_table_ = true;
   overdue_source_ = {};
   GridSnapshot snapshot = planned_snapshot_;
   applied_losses_ = list_unsettled_losses(context_, registry_.get_log(), slot_.snapshot_time);
   for (const UnsettledLoss& loss : applied_losses_) {
-    apply_loss(context_.model, loss, snapshot);
+    apply_loss(context_.get_model(), loss, snapshot);
   }
-  snapshot.returning_contingencies = list_open_elements(context_.model, snapshot);
+  snapshot.returning_contingencies = list_open_elements(context_.get_model(), snapshot);
   latest_snapshot_ = std::make_shared<const GridSnapshot>(std::move(snapshot));
-  if (slot_.term != 0) {
-    context_.outbox.computations.push_back(make_proposal(slot_));
-    return;
+  std::optional<Computation> computation =
+      slot_.term != 0 ? make_proposal(slot_)
+                      : calculator_.make_follower_table(
+                            {latest_snapshot_, context_.get_history(), find_order_table()});
+  is_computing_table_ = computation.has_value();
+  if (computation) {
+    context_.outbox.computations.push_back(std::move(*computation));
   }
-  ac_checker_.discard_findings();
-  cancel_searches();
-  const History& history = context_.get_history();
-  context_.outbox.computations.push_back(
-      {ComputationKind::table,
-       [&model = context_.model, snapshot = latest_snapshot_, settings = history.settings.back(),
-        local_default = history.default_table, newest = history.find_newest_table(),
-        previous = find_previous_plan(history, slot_.snapshot_time),
-        order_table = find_order_table()](std::size_t /*thread_count*/) {
-         return ComputationResult{
-             .details = compute_single_entries(
-                            model, *snapshot, keep_zone_priorities(settings->settings, order_table),
-                            *local_default, newest, previous.extract_plan().get())
-                            .details};
-       }});
 }
 
 TablePointer TableScheduler::find_order_table() const {
@@ -364,52 +321,14 @@ Computation TableScheduler::make_proposal(const Slot& slot) {
   TableHeader header{slot.activation_time,
                      previous ? previous->image.header.covered_counts : OperationCounts{},
                      history.default_table->image.id, !latest_snapshot_->reclosing_feeders.empty()};
-  const TablePointer order_table = find_order_table();
   header.substation_zones = substation_zones_;
   header.unheard_detectors = unheard_detectors_;
   header.format_level = history.format_level;
+  header.output_switch = history.get_output_switch();
   registry_.count_events_before(slot.snapshot_time, header.covered_counts);
-  return {ComputationKind::table,
-          [&model = context_.model, snapshot = latest_snapshot_, settings = history.settings.back(),
-           local_default = history.default_table, id, overdue_token = overdue_source_.get_token(),
-           ac_findings = ac_checker_.get_findings(history.settings.back()->revision), previous,
-           order_table, import_limit = import_monitor_.take_limit(get_newest_details()),
-           revisions = get_input_revisions(history),
-           own_plans = plan_keeper_.get_plans(slot.snapshot_time),
-           committed_plan = find_previous_plan(history, slot.snapshot_time),
-           base_header = std::move(header)](std::size_t thread_count) {
-            const auto kept = order_table ? decode_arming_table(order_table->image) : std::nullopt;
-            const ComputedTable credited = decode_stored_table(*local_default);
-            KeptPlans plans = own_plans;
-            plans.plan = plans.plan ? plans.plan : committed_plan.extract_plan();
-            const auto next_plan = std::make_shared<TablePlan>();
-            ComputedTable computed = compute_corrected_table(
-                model, *snapshot, keep_zone_priorities(settings->settings, order_table),
-                plans.add_to({.default_table = &credited,
-                              .thread_count = thread_count,
-                              .uses_level_1_rule = uses_level_1_rule(base_header.format_level),
-                              .overdue_token = overdue_token,
-                              .previous_table = kept ? &*kept : nullptr,
-                              .next_plan = next_plan.get(),
-                              .max_triple_work_count = max_prompt_triple_work_count}),
-                *(ac_findings ? ac_findings : inherit_stored_findings(model, previous)));
-            publish_import_limit(model, import_limit, revisions, snapshot->time, computed);
-            TableHeader full_header = base_header;
-            if (uses_level_1_rule(full_header.format_level)) {
-              full_header.island_contingencies =
-                  IslandViews(model, make_operating_point(model, *snapshot)).list_contingencies();
-            }
-            if (credited.local_default) {
-              full_header.default_state = estimate_default_state(
-                  credited.local_default->common, *snapshot, computed.details.balance_headroom_mw);
-              full_header.default_gaps = list_stack_gaps(*credited.local_default, model, *snapshot,
-                                                         settings->settings, computed.table);
-            }
-            StoredTable stored = make_stored_table(computed, id, full_header, settings->revision);
-            return ComputationResult{.command = CommitTable{std::move(stored)},
-                                     .details = std::move(computed.details),
-                                     .table_plan = next_plan};
-          }};
+  return calculator_.make_leader_table(
+      {latest_snapshot_, history, find_order_table()},
+      {id, std::move(header), get_newest_details(), overdue_source_.get_token()});
 }
 
 void TableScheduler::start_default_table(TimePoint now) {
@@ -438,6 +357,7 @@ void TableScheduler::start_default_table(TimePoint now) {
   const bool is_quiet = !registry_.has_event_within(timing::table_life, now);
   const auto is_current = [&](const StoredTable& table) {
     return table.settings_revision == settings->revision && (!is_quiet || has_failures(table)) &&
+           table.image.header.output_switch == history.get_output_switch() &&
            table.image.header.event_sources == event_sources_ &&
            std::ranges::includes(table.image.header.substation_zones, substation_zones_);
   };
@@ -473,8 +393,9 @@ void TableScheduler::start_default_table(TimePoint now) {
   computed_default_.reset();
   context_.outbox.computations.push_back(
       {ComputationKind::local_default,
-       [&model = context_.model, settings, failed_feeders,
-        header = make_default_header(event_sources_, substation_zones_, settings->settings, level),
+       [&model = context_.get_model(), settings, failed_feeders,
+        header =
+            make_default_header(event_sources_, substation_zones_, settings->settings, history),
         id = TableId{std::max(now, earliest_time)}](std::size_t thread_count) {
          const ComputedTable computed =
              compute_default_with_failures(model, settings->settings, failed_feeders, thread_count,
@@ -506,16 +427,9 @@ void TableScheduler::propose_interim_default(TimePoint now) {
 }
 
 void TableScheduler::handle_result(ComputationResult result, TimePoint now) {
-  if (result.kind == ComputationKind::ac_check) {
-    return ac_checker_.handle_result(std::move(result));
-  }
-  if (result.kind == ComputationKind::unit_search ||
-      result.kind == ComputationKind::triple_search) {
-    return plan_keeper_.handle_search(std::move(result), now);
-  }
-  if (result.kind == ComputationKind::import_limit) {
-    if (auto probe = import_monitor_.handle_result(std::move(result), now)) {
-      context_.outbox.computations.push_back(std::move(*probe));
+  if (is_background_kind(result.kind)) {
+    if (auto next = calculator_.handle_background_result(std::move(result), now)) {
+      context_.outbox.computations.push_back(std::move(*next));
     }
     return;
   }
@@ -533,22 +447,13 @@ void TableScheduler::handle_result(ComputationResult result, TimePoint now) {
     return;
   }
   // The model may have changed during the computation.
-  extend_details(context_.model, *result.details);
+  extend_details(context_.get_model(), *result.details);
   computation_time_ = now - slot_.snapshot_time;
   if (result.command) {
     leader_computation_time_ = computation_time_;
-    // These start only now, so that they do not compete with this table for processors.
-    std::ranges::move(plan_keeper_.handle_table(
-                          result, {context_.model, latest_snapshot_, context_.get_history()}),
-                      std::back_inserter(context_.outbox.computations));
-    if (auto check = ac_checker_.start_check(latest_snapshot_, context_.get_history(),
-                                             plan_keeper_.get_plans(slot_.snapshot_time))) {
-      context_.outbox.computations.push_back(std::move(*check));
-    }
-    if (auto search = import_monitor_.start_search(context_.model, latest_snapshot_,
-                                                   *result.details, context_.get_history(), now)) {
-      context_.outbox.computations.push_back(std::move(*search));
-    }
+    std::ranges::move(
+        calculator_.handle_leader_table(result, {latest_snapshot_, context_.get_history()}, now),
+        std::back_inserter(context_.outbox.computations));
     candidate_ = std::move(result);
     review_candidate(now);
   } else {
@@ -570,7 +475,7 @@ bool TableScheduler::can_recompute(TimePoint now) const {
   const TimePoint settled_until =
       slot_.activation_time - timing::snapshot_lead - timing::settling_time;
   return now >= slot_.snapshot_time &&
-         now + computation_time_ + min_snapshot_lead <= slot_.activation_time &&
+         now + computation_time_ + TableParameters::min_snapshot_lead <= slot_.activation_time &&
          !registry_.has_event_within(now - settled_until, now);
 }
 
@@ -585,7 +490,8 @@ void TableScheduler::review_candidate(TimePoint now) {
   const bool has_recent_table =
       newest_ && slot_.snapshot_time - newest_->snapshot_time < timing::table_period * 3 / 2;
   const Duration isolation_timeout = context_.estimator.parameters.isolation_timeout;
-  const bool can_wait = now + isolation_timeout + min_snapshot_lead <= slot_.activation_time;
+  const bool can_wait =
+      now + isolation_timeout + TableParameters::min_snapshot_lead <= slot_.activation_time;
   if (candidate_ && has_recent_table && context_.estimator.nodes.is_isolated(now)) {
     isolated_at_ = now;
     if (!can_wait) {
@@ -596,7 +502,8 @@ void TableScheduler::review_candidate(TimePoint now) {
     return;
   }
   // By this time every event from before the snapshot has been heard.
-  if (!candidate_ || std::chrono::abs(now - slot_.snapshot_time) < timing::trip_deadline) {
+  if (!candidate_ || is_urgent_table_waiting_ ||
+      std::chrono::abs(now - slot_.snapshot_time) < timing::trip_deadline) {
     return;
   }
   if (applied_losses_ !=
@@ -611,7 +518,12 @@ void TableScheduler::review_candidate(TimePoint now) {
     if (is_unheard && has_fallen && !can_wait) {
       return candidate_.reset();
     }
-    if (can_wait && (is_unheard || (has_fallen && can_recompute(now)))) {
+    // A site that was cut off before the snapshot is unheard by then.
+    const bool is_fall_unexplained =
+        has_fallen && can_recompute(now) &&
+        (!slot_.is_urgent ||
+         now <= slot_.snapshot_time + isolation_timeout + timing::arrival_bound);
+    if (can_wait && (is_unheard || is_fall_unexplained)) {
       return;
     }
   }
@@ -620,7 +532,7 @@ void TableScheduler::review_candidate(TimePoint now) {
       return;
     }
     if (describe_deviation(
-            context_.model, *candidate_->details, now - slot_.snapshot_time,
+            context_.get_model(), *candidate_->details, now - slot_.snapshot_time,
             restorations_.take_planned_snapshot(now, &candidate_->details->reclosing_feeders))) {
       take_snapshot({slot_.activation_time, now, slot_.term});
       return start_computation();
@@ -634,7 +546,9 @@ void TableScheduler::propose_candidate(TimePoint now) {
   TableHeader& header = table.image.header;
   TimePoint activation_time = slot_.activation_time;
   if (header.format_level != FormatLevel::level_0) {
-    const TimePoint earliest_time = now + get_activation_lead();
+    const TimePoint earliest_time =
+        now + get_push_extension(table.image) +
+        (slot_.is_urgent ? leases_.get_urgent_lead() : get_activation_lead());
     const TimePoint promised_time = leases_.find_promised_time(now);
     if (slot_.is_urgent && promised_time > earliest_time) {
       // That allows for one repeat of the revocation.
@@ -668,7 +582,8 @@ void TableScheduler::propose_candidate(TimePoint now) {
 
 void TableScheduler::compare_with_leader() {
   if (!own_ || !newest_ ||
-      std::chrono::abs(own_->snapshot_time - newest_->snapshot_time) > max_comparable_skew) {
+      std::chrono::abs(own_->snapshot_time - newest_->snapshot_time) >
+          TableParameters::max_comparable_skew) {
     return;
   }
   const auto difference = compare_tables(*newest_->details, *own_->details);

@@ -4,22 +4,13 @@
 
 #include "arming/estimation/drift_meter.hpp"
 #include "controller/commands/restoration_planner.hpp"
-#include "controller/estimation/unsettled_losses.hpp"
-#include "controller/tables/ac_checker.hpp"
-#include "controller/tables/import_monitor.hpp"
 #include "controller/tables/lease_issuer.hpp"
-#include "controller/tables/plan_keeper.hpp"
+#include "controller/tables/table_calculator.hpp"
 #include "controller/tables/table_monitor.hpp"
+#include "controller/tables/table_parameters.hpp"
+#include "controller/tracking/unsettled_losses.hpp"
 
 namespace ras {
-
-/// The part of a table that a follower's check and an operator's preview need. It takes the
-/// findings of the AC check and the units from newest, which may be null. It follows the entries of
-/// kept_plan, unless that is null.
-ComputedTable compute_single_entries(const GridModel& model, const GridSnapshot& snapshot,
-                                     const Settings& settings, const StoredTable& local_default,
-                                     const TablePointer& newest,
-                                     const TablePlan* kept_plan = nullptr);
 
 /// Starts the computation of one table for each slot, and of the local default after a change of
 /// settings. The leader proposes its tables; a follower checks the leader's against its own. After
@@ -27,7 +18,10 @@ ComputedTable compute_single_entries(const GridModel& model, const GridSnapshot&
 /// soon as it can have reached the field.
 class TableScheduler {
  public:
-  TableScheduler(const ControllerContext& context, const EventRegistry& registry,
+  using Context =
+      ContextOf<uses::State, uses::Estimator, uses::Telemetry, uses::Consensus, uses::Output>;
+
+  TableScheduler(const Context& context, const EventRegistry& registry,
                  RestorationPlanner& restorations, DetailsCache& details_cache,
                  const TableMonitor& monitor, LeaseIssuer& leases)
       : context_(context),
@@ -43,10 +37,7 @@ class TableScheduler {
   /// Call after the context's model has changed. The table in progress is still proposed, so that
   /// the change costs no slot.
   void adopt_model(const GridModel& earlier);
-  void cancel_searches() {
-    import_monitor_.cancel_search();
-    plan_keeper_.discard_plans();
-  }
+  void cancel_searches() { calculator_.cancel_searches(); }
   /// A local default with other sources is replaced.
   void set_event_sources(std::optional<EventSources> sources) {
     event_sources_ = std::move(sources);
@@ -66,7 +57,7 @@ class TableScheduler {
 
   /// Whether an urgent table has not been proposed yet.
   bool needs_early_activation() const {
-    return slot_.is_urgent && is_leading_slot() && (is_computing_table_ || candidate_);
+    return is_urgent_table_waiting_ || is_urgent_table_in_progress();
   }
 
   /// The details of the newest committed version; null if there is none.
@@ -110,6 +101,9 @@ class TableScheduler {
   /// Of this term, or else the newest committed version as one.
   std::optional<Proposal> find_latest_proposal() const;
   bool is_urgent_table_due(TimePoint now) const;
+  bool is_urgent_table_in_progress() const {
+    return slot_.is_urgent && is_leading_slot() && (is_computing_table_ || candidate_);
+  }
   void start_urgent_table(TimePoint now);
   void start_table(TimePoint now);
   void take_snapshot(const Slot& slot);
@@ -131,16 +125,14 @@ class TableScheduler {
   void propose_interim_default(TimePoint now);
   void compare_with_leader();
 
-  const ControllerContext& context_;
+  Context context_;
   const EventRegistry& registry_;
   RestorationPlanner& restorations_;
   DetailsCache& details_cache_;
   const TableMonitor& monitor_;
   LeaseIssuer& leases_;
-  DriftMeter drift_meter_{context_.model};
-  AcChecker ac_checker_{context_.model};
-  ImportMonitor import_monitor_;
-  PlanKeeper plan_keeper_;
+  DriftMeter drift_meter_{context_.get_model()};
+  TableCalculator calculator_{context_.get_model()};
   Slot slot_;
   Proposal proposal_;
   /// Since the table in force last described the grid.
@@ -155,6 +147,8 @@ class TableScheduler {
   /// When a candidate was last withheld because no substation was heard.
   TimePoint isolated_at_{};
   bool is_computing_table_ = false;
+  /// At the last tick an urgent table was due, and another table was being computed.
+  bool is_urgent_table_waiting_ = false;
   std::stop_source overdue_source_;
   bool is_computing_default_ = false;
   bool is_default_check_due_ = false;
@@ -164,11 +158,11 @@ class TableScheduler {
   std::optional<CommitTable> computed_default_;
   /// TableDetails::failed_feeders of the local default with this digest.
   std::pair<Digest, std::vector<FeederId>> default_failures_;
-  RateLimit default_proposals_{3s};
-  RateLimit default_retries_{3s};
+  RateLimit default_proposals_{TableParameters::default_proposal_interval};
+  RateLimit default_retries_{TableParameters::default_retry_interval};
   /// A computation that ends within this delay needs no interim default.
-  RateLimit interim_delay_{500ms};
-  RateLimit interim_proposals_{3s};
+  RateLimit interim_delay_{TableParameters::interim_default_delay};
+  RateLimit interim_proposals_{TableParameters::interim_proposal_interval};
   /// The local default and the settings revision that propose_interim_default has compared last.
   std::pair<TableId, std::uint64_t> interim_inputs_;
   std::optional<EventSources> event_sources_;

@@ -3,16 +3,12 @@
 #include <cmath>
 
 #include "controller/estimation/state_estimator.hpp"
+#include "controller/tables/table_parameters.hpp"
 #include "grid/retirement.hpp"
 
 namespace ras {
 namespace {
 
-/// With points missing, the start is over once no new one has been heard for this long. The
-/// first table of all waits longer: the substations may be starting too, and none is at risk of
-/// losing a table.
-constexpr Duration warmup_quiet_time = 1500ms;
-constexpr Duration first_table_quiet_time = 5s;
 /// Below this share the local defaults protect the grid better than a table could.
 constexpr double min_heard_fraction = 0.1;
 /// A leader yields to a follower that hears this much more of the grid.
@@ -20,16 +16,14 @@ constexpr double outdone_fraction = 0.1;
 /// A leader that cannot reach the nodes is of less use than one that must estimate their
 /// neighbours.
 constexpr double node_coverage_weight = 2.0 / 3;
-constexpr Duration report_life = 1500ms;
-/// Longer than a report is old, so that a partition that every controller sees deposes none.
-constexpr Duration resignation_delay = 1500ms;
 
-std::uint32_t count_heard_substations(const ControllerContext& context, TimePoint now) {
+std::uint32_t count_heard_substations(const EstimateContext& context, TimePoint now) {
   std::uint32_t count = 0;
-  for (SubstationId id = 0; id < context.model.substations.size(); ++id) {
-    count += context.estimator.nodes.is_silent(id, now) || context.model.substations[id].is_retired
-                 ? 0
-                 : 1;
+  for (SubstationId id = 0; id < context.get_model().substations.size(); ++id) {
+    count +=
+        context.estimator.nodes.is_silent(id, now) || context.get_model().substations[id].is_retired
+            ? 0
+            : 1;
   }
   return count;
 }
@@ -56,7 +50,7 @@ std::uint32_t compute_coverage(const GridModel& model,
 }
 
 void TelemetryCoverage::advance(Duration queue_delay, TimePoint now) {
-  active_substation_count_ = count_active_substations(context_.model);
+  active_substation_count_ = count_active_substations(context_.get_model());
   // The samples of a backlog are stored now, but describe an earlier state of the grid.
   backlog_since_ = queue_delay > get_max_telemetry_gap()
                        ? std::optional(backlog_since_.value_or(now))
@@ -65,7 +59,7 @@ void TelemetryCoverage::advance(Duration queue_delay, TimePoint now) {
   // counts as a pause does, since the queue may have overflowed.
   if (!backlog_since_) {
     heard_substation_count_ = count_heard_substations(context_, now);
-    coverage_ = compute_coverage(context_.model, [&](SubstationId id) {
+    coverage_ = compute_coverage(context_.get_model(), [&](SubstationId id) {
       return !context_.estimator.nodes.is_silent(id, now);
     });
   } else if (queue_delay >= timing::table_period ||
@@ -86,14 +80,15 @@ void TelemetryCoverage::advance(Duration queue_delay, TimePoint now) {
 void TelemetryCoverage::compare_with_peers(TimePoint now) {
   CoverageReport best;
   for (const auto& [peer, coverage] : peers_) {
-    if (std::chrono::abs(now - coverage.reported_at) < report_life) {
+    if (std::chrono::abs(now - coverage.reported_at) < TableParameters::coverage_report_life) {
       best = {std::max(best.heard_substation_count, coverage.report.heard_substation_count),
               std::max(best.relayed_count, coverage.report.relayed_count)};
     }
   }
   const std::uint32_t own_coverage = heard_substation_count_ == 0 ? 0 : coverage_;
   const double threshold =
-      own_coverage + outdone_fraction * static_cast<double>(context_.model.substations.size());
+      own_coverage +
+      outdone_fraction * static_cast<double>(context_.get_model().substations.size());
   const bool is_outdone_by_peer = best.heard_substation_count > threshold;
   // A controller that reaches the better one can at least bring its log up to date.
   campaign_penalty_ =
@@ -120,7 +115,7 @@ void TelemetryCoverage::update_warmup(TimePoint now) {
   for (const PointKind kind : {PointKind::feeder, PointKind::generator}) {
     for (PointId id{kind, 0}; const PointRecord* const point = context_.telemetry.find_point(id);
          ++id.index) {
-      if (!is_retired(context_.model, id)) {
+      if (!is_retired(context_.get_model(), id)) {
         ++point_count;
         heard_count += point->received_at != TimePoint{} ? 1 : 0;
       }
@@ -129,8 +124,9 @@ void TelemetryCoverage::update_warmup(TimePoint now) {
   if (heard_count > std::exchange(heard_point_count_, heard_count) || now < grown_at_) {
     grown_at_ = now;
   }
-  const Duration quiet_time =
-      context_.get_history().find_newest_table() ? warmup_quiet_time : first_table_quiet_time;
+  const Duration quiet_time = context_.get_history().find_newest_table()
+                                  ? TableParameters::warmup_quiet_time
+                                  : TableParameters::first_table_quiet_time;
   is_warm_ = (heard_count == point_count && heard_substation_count_ == active_substation_count_) ||
              (heard_count > 0 && now >= grown_at_ + timing::scale_to_telemetry(quiet_time));
 }
@@ -150,7 +146,8 @@ bool TelemetryCoverage::should_resign_leadership(TimePoint now) const {
 }
 
 bool TelemetryCoverage::is_persistently_outdone(TimePoint now) const {
-  return outdone_since_ && now >= *outdone_since_ + timing::scale_to_telemetry(resignation_delay);
+  return outdone_since_ &&
+         now >= *outdone_since_ + timing::scale_to_telemetry(TableParameters::resignation_delay);
 }
 
 }  // namespace ras

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "controller/context.hpp"
+#include "controller/tables/table_parameters.hpp"
+#include "controller/types/context.hpp"
 
 namespace ras {
 
@@ -15,7 +16,10 @@ std::uint32_t compute_coverage(const GridModel& model,
 /// or the local default, with one that sheds too little.
 class TelemetryCoverage {
  public:
-  explicit TelemetryCoverage(const ControllerContext& context) : context_(context) {}
+  using Context =
+      ContextOf<uses::State, uses::Estimator, uses::Telemetry, uses::Consensus, uses::Output>;
+
+  explicit TelemetryCoverage(const Context& context) : context_(context) {}
 
   /// queue_delay is for how long the oldest telemetry that is not yet stored can have been queued.
   void advance(Duration queue_delay, TimePoint now);
@@ -42,9 +46,9 @@ class TelemetryCoverage {
   void compare_with_peers(TimePoint now);
   bool is_persistently_outdone(TimePoint now) const;
 
-  const ControllerContext& context_;
+  Context context_;
   std::map<raft::PeerId, PeerCoverage> peers_;
-  RateLimit reports_{500ms};
+  RateLimit reports_{TableParameters::coverage_report_interval};
   std::uint32_t heard_substation_count_ = 0;
   /// From compute_coverage.
   std::uint32_t coverage_ = 0;

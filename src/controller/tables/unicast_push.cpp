@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/time_units.hpp"
+#include "controller/tables/table_parameters.hpp"
 #include "scheme/protocol/fragment_relay.hpp"
 #include "scheme/protocol/frame.hpp"
 
@@ -12,11 +13,6 @@ namespace {
 
 /// Up to this many copies on each plane, a second hop costs more than it saves.
 constexpr std::size_t max_direct_copy_count = 1000;
-/// On a forwarder's link: the length of one block, which its router must queue, and of all of them.
-constexpr Duration max_block_time = 50ms;
-constexpr Duration max_forwarding_time = 300ms;
-/// A forwarder has missed at most one heartbeat.
-constexpr Duration max_heartbeat_age = 2200ms;
 /// What a FragmentRelay adds to a fragment's datagram: its MAC and members, and each NodeRange.
 constexpr std::size_t relay_overhead_size = sizeof(Digest) + 6;
 constexpr std::size_t max_range_size = 7;
@@ -120,7 +116,7 @@ PushTopology make_push_topology(const GridModel& model, const FieldHealth& healt
     }
     topology.detectors.push_back(detector.node.index);
     for (std::size_t plane = 0; plane < plane_count; ++plane) {
-      if (now - detector.heard_at[plane] <= max_heartbeat_age &&
+      if (now - detector.heard_at[plane] <= TableParameters::max_heartbeat_age &&
           detector.heartbeat.supported_format_level >= FormatLevel::level_1) {
         topology.forwarders[plane].push_back(detector.node.index);
       }
@@ -141,10 +137,11 @@ std::deque<OutgoingMessage> plan_unicast_push(std::span<const TableFragment> fra
     return static_cast<std::size_t>(to_seconds(time) * detector_link_mbit_s * 1e6 /
                                     (8 * max_datagram_size));
   };
-  const std::size_t block_size = std::clamp<std::size_t>(count_copies_within(max_block_time), 8,
-                                                         FragmentRelay::max_recipient_count);
-  const std::size_t share_size =
-      copy_count > max_direct_copy_count ? count_copies_within(max_forwarding_time) : 0;
+  const std::size_t block_size = std::clamp<std::size_t>(
+      count_copies_within(TableParameters::max_block_time), 8, FragmentRelay::max_recipient_count);
+  const std::size_t share_size = copy_count > max_direct_copy_count
+                                     ? count_copies_within(TableParameters::max_forwarding_time)
+                                     : 0;
   // An odd offset gives a block's two copies to a detector A and a detector B, at distant sites.
   std::array rotations = {ForwarderRotation(topology.forwarders[0], 0, share_size),
                           ForwarderRotation(topology.forwarders[1],

@@ -9,7 +9,7 @@
 
 #include <deque>
 
-#include "controller/controller_view.hpp"
+#include "controller/types/controller_view.hpp"
 #include "scheme/protocol/routing.hpp"
 
 namespace ras {

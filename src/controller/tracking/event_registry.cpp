@@ -5,6 +5,7 @@
 
 #include "controller/estimation/state_estimator.hpp"
 #include "controller/state/record_revision.hpp"
+#include "controller/tracking/tracking_parameters.hpp"
 #include "scheme/protocol/event_sequence.hpp"
 #include "scheme/protocol/event_time.hpp"
 #include "scheme/protocol/timing.hpp"
@@ -17,12 +18,6 @@ constexpr std::size_t max_field_table_count = 64;
 /// Stands for the detectors and peers in Claim::witnesses.
 constexpr SubstationId detector_witness = std::numeric_limits<SubstationId>::max();
 constexpr std::ptrdiff_t max_lone_claims_per_substation = 16;
-/// A lone witness waits this long for the detectors' own confirmations.
-constexpr Duration lone_witness_delay = 1500ms;
-/// Longer than the make-up acts on an episode.
-constexpr Duration unverified_delay = 10s;
-/// Longer than a substation's interval between repeats of a confirmation.
-constexpr Duration claim_life = 5s;
 
 /// A corrected time is only an estimate, and an uncorrected copy of a corrected report is misdated.
 bool can_replace(const EventRecord& report, const EventRecord& known) {
@@ -112,7 +107,8 @@ void EventRegistry::add_unverified(const EventRecord& report, TimePoint now) {
 void EventRegistry::add_committed(const EventRecord& record, TimePoint now) {
   const KnownEvent* const known = find_loss(record);
   if (known != nullptr || events_.contains(record.id) ||
-      (now < record.detected_at + horizon && record.detected_at < now + timing::table_period)) {
+      (now < record.detected_at + TrackingParameters::event_horizon &&
+       record.detected_at < now + timing::table_period)) {
     // The leader may have missed the report that the substations prefer.
     const EventPointer stored = context_.get_history().find_event(record.id);
     const bool keeps_own_report =
@@ -252,25 +248,26 @@ void EventRegistry::adopt_stored_ids(TimePoint now) {
 void EventRegistry::advance(TimePoint now) {
   for (const Claim& claim : claims_) {
     const EventRecord& report = claim.record;
-    if (now < claim.heard_at + lone_witness_delay || find_known_id(report)) {
+    if (now < claim.heard_at + TrackingParameters::lone_witness_delay || find_known_id(report)) {
       continue;
     }
     if (report.id.is_test ? is_ordered_test(context_.get_history(), report.id)
                           : context_.estimator.elements.is_reported_open(report.id.contingency)) {
       accept_report(report, false, now);
     } else if (!report.id.is_test &&
-               now > report.detected_at + timing::scale_to_telemetry(unverified_delay)) {
+               now > report.detected_at +
+                         timing::scale_to_telemetry(TrackingParameters::unverified_delay)) {
       add_unverified(report, now);
     }
   }
   std::erase_if(claims_, [&](const Claim& claim) {
-    return std::chrono::abs(now - claim.heard_at) > claim_life;
+    return std::chrono::abs(now - claim.heard_at) > TrackingParameters::claim_life;
   });
   // An event is kept for as long as it can decide the entry of one that is still followed.
   const auto erased_count = std::erase_if(events_, [&](const auto& entry) {
     const EventRecord& record = entry.second.record;
-    const auto followed = log_.find_events_since(now - horizon);
-    return now >= record.detected_at + horizon &&
+    const auto followed = log_.find_events_since(now - TrackingParameters::event_horizon);
+    return now >= record.detected_at + TrackingParameters::event_horizon &&
            (followed.empty() ||
             followed.front().detected_at > record.detected_at + timing::table_life) &&
            context_.get_history().find_loss(record) != nullptr;
@@ -302,7 +299,8 @@ std::vector<TimePoint> EventRegistry::list_uncommitted_loss_times() const {
 std::vector<EventId> EventRegistry::get_uncorroborated_events(TimePoint now) const {
   std::vector<EventId> events;
   for (const Claim& claim : claims_) {
-    if (now > claim.heard_at + lone_witness_delay && !find_known_id(claim.record)) {
+    if (now > claim.heard_at + TrackingParameters::lone_witness_delay &&
+        !find_known_id(claim.record)) {
       events.push_back(claim.record.id);
     }
   }
@@ -329,7 +327,7 @@ void EventRegistry::count_events_before(TimePoint time, OperationCounts& counts)
   });
   if (highest_field_version_ > context_.get_history().get_newest_version() ||
       (derived_count > 0 && derived_count == first_count)) {
-    for (ContingencyId id = 0; id < context_.model.contingencies.size(); ++id) {
+    for (ContingencyId id = 0; id < context_.get_model().contingencies.size(); ++id) {
       counts[id] = std::max(counts[id], min_derived_sequence);
     }
   }

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "controller/context.hpp"
+#include "controller/types/context.hpp"
 #include "scheme/protocol/episode.hpp"
 
 namespace ras {
@@ -17,8 +17,7 @@ namespace ras {
 /// by its time, as protocol/event_time.hpp explains, and the registry gives it one ID of its own.
 class EventRegistry {
  public:
-  /// How long after its detection an event is followed.
-  static constexpr Duration horizon = 60s;
+  using Context = ContextOf<uses::State, uses::Estimator>;
 
   struct KnownEvent {
     EventRecord record;
@@ -29,7 +28,7 @@ class EventRegistry {
     bool is_unverified = false;
   };
 
-  explicit EventRegistry(const ControllerContext& context) : context_(context) {}
+  explicit EventRegistry(const Context& context) : context_(context) {}
 
   /// From a detector, or one that a peer believes.
   void add_report(const EventRecord& report, TimePoint now);
@@ -99,7 +98,7 @@ class EventRegistry {
   const KnownEvent* find_loss(const EventRecord& report) const;
   std::optional<EventId> find_known_id(const EventRecord& report) const;
 
-  const ControllerContext& context_;
+  Context context_;
   std::map<EventId, KnownEvent> events_;
   std::set<TableId> field_tables_;
   Version highest_field_version_ = default_version;

@@ -2,6 +2,7 @@
 
 #include "controller/state/feeder_set.hpp"
 #include "controller/state/statements.hpp"
+#include "controller/tracking/tracking_parameters.hpp"
 
 namespace ras {
 namespace {
@@ -11,8 +12,7 @@ void assign_stored_status(const StoredEvent& event, ActuatorId actuator, const S
                           TargetTimeline& target) {
   if (trip != nullptr) {
     target.trip = *trip;
-    target.status = trip->trip.outcome == TripOutcome::tripped ? TargetStatus::tripped
-                                                               : TargetStatus::breaker_failed;
+    target.status = to_status(trip->trip.outcome);
   }
   if (is_target_open(event, actuator)) {
     target.status = TargetStatus::tripped;
@@ -107,9 +107,8 @@ PrefixEntry get_confirmed_entry(std::span<const EventPointer> prefix) {
 
 /// Until when an opening that names no event accompanies the episode.
 TimePoint find_episode_end(const History& history, std::span<const EventPointer> episode) {
-  constexpr Duration max_trip_delay = 30s;
   const TimePoint last_detected_at = episode.back()->record.detected_at;
-  TimePoint ends_at = last_detected_at + max_trip_delay;
+  TimePoint ends_at = last_detected_at + TrackingParameters::max_trip_delay;
   for (const EventPointer& event : history.events) {
     if (!event->record.id.is_test && event->record.detected_at > last_detected_at) {
       ends_at = std::min(ends_at, event->record.detected_at);
@@ -146,7 +145,8 @@ std::map<UnitId, StoredTrip> collect_unit_trips(std::span<const EventPointer> ep
 }
 
 std::vector<TripRecord> list_accompanying_trips(const History& history,
-                                                std::span<const EventPointer> episode) {
+                                                std::span<const EventPointer> episode,
+                                                TripOutcome outcome) {
   if (episode.front()->record.id.is_test) {
     return {};
   }
@@ -154,7 +154,7 @@ std::vector<TripRecord> list_accompanying_trips(const History& history,
   std::vector<TripRecord> trips;
   std::ranges::copy_if(*history.other_trips, std::back_inserter(trips),
                        [&](const TripRecord& trip) {
-                         return trip.outcome == TripOutcome::tripped &&
+                         return trip.outcome == outcome &&
                                 trip.commanded_at >= episode.front()->record.detected_at &&
                                 trip.commanded_at < ends_at;
                        });
@@ -210,8 +210,17 @@ EpisodeSummary summarize_episode(std::span<const EventPointer> episode) {
   for (const auto& [unit, stored] : collect_unit_trips(episode)) {
     if (stored.trip.outcome == TripOutcome::tripped) {
       summary.tripped_units[unit] = stored.trip.load_mw;
+    } else if (stored.trip.outcome == TripOutcome::blocked) {
+      summary.blocked_units[unit] = stored.trip.load_mw;
     }
   }
+  for (const auto& [feeder, stored] : collect_episode_trips(episode)) {
+    if (stored.trip.outcome == TripOutcome::blocked) {
+      summary.blocked_feeders.push_back(feeder);
+      summary.blocked_mw += stored.trip.load_mw;
+    }
+  }
+  summary.is_monitor_only = std::ranges::all_of(episode, &StoredEvent::is_monitor_only);
   std::ranges::stable_sort(openings, {}, [](const auto& opening) { return opening.first; });
   for (const auto& [feeder, load_mw] : openings) {
     if (summary.tripped_feeders.empty() || summary.tripped_feeders.back() != feeder) {
@@ -230,6 +239,8 @@ std::optional<EventSummary> summarize_event(const ControllerView& view, const Ev
   }
   EventSummary summary = stored ? EventSummary{stored->record, stored->episode, true, stored->entry}
                                 : EventSummary{tracked->second->record, event};
+  summary.is_monitor_only =
+      stored ? stored->is_monitor_only : view.history->was_monitor_only(summary.record.detected_at);
   std::map<ActuatorId, TargetTimeline> targets;
   if (stored) {
     const std::vector<EventPointer> episode = view.history->find_episode(event);

@@ -2,7 +2,7 @@
 
 // Accounts of episodes and events, computed from a view on the reader's thread.
 
-#include "controller/controller_view.hpp"
+#include "controller/types/controller_view.hpp"
 
 namespace ras {
 
@@ -30,6 +30,12 @@ struct EpisodeSummary {
   UnitSet makeup_units;
   /// Those whose trip from a table is stored with another version than its event's.
   std::set<ActuatorId> mixed_actuators;
+  /// See StoredEvent::is_monitor_only. It holds for all of the events.
+  bool is_monitor_only = false;
+  /// What monitor-only substations would have opened.
+  std::vector<FeederId> blocked_feeders;
+  double blocked_mw = 0;
+  UnitOutputs blocked_units;
 };
 
 /// episode is a result of History::find_episode or History::get_episodes, and not empty.
@@ -44,7 +50,8 @@ std::map<UnitId, StoredTrip> collect_unit_trips(std::span<const EventPointer> ep
 /// The openings that name no event, such as those of the under-frequency stages, from the episode's
 /// first detection until 30 s after its last one, or until the next episode. episode is not empty.
 std::vector<TripRecord> list_accompanying_trips(const History& history,
-                                                std::span<const EventPointer> episode);
+                                                std::span<const EventPointer> episode,
+                                                TripOutcome outcome = TripOutcome::tripped);
 
 /// The openings of unknown cause that were observed in that time, and those of the episode's
 /// targets that can have happened then, while their substations were down.
@@ -82,6 +89,8 @@ struct EventSummary {
   /// The counterparts of targets and confirmed_mw.
   std::vector<TargetTimeline> unit_targets;
   double confirmed_unit_mw = 0;
+  /// See StoredEvent::is_monitor_only.
+  bool is_monitor_only = false;
 };
 
 /// Returns nullopt for an event that is neither stored nor tracked. Test events are included.

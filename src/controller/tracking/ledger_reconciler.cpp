@@ -3,18 +3,12 @@
 #include <ranges>
 
 #include "controller/estimation/state_estimator.hpp"
+#include "controller/tracking/tracking_parameters.hpp"
 #include "scheme/protocol/event_time.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
-namespace {
-
-/// Confirmations that were only delayed or lost once have been committed by then.
-constexpr Duration confirmation_delay = 1500ms;
-/// No trip command outlives this time, so a breaker that is closed later is not about to open.
-constexpr Duration command_life = 2s;
-
-}  // namespace
+namespace {}  // namespace
 
 void LedgerReconciler::advance(TimePoint now) {
   if (!scans_.try_acquire(now)) {
@@ -27,9 +21,9 @@ void LedgerReconciler::advance(TimePoint now) {
   RecordClosedFeeders corrections = closed_;
   for (const NodeHealth& substation : field_monitor_.get_health().substations) {
     for (const BreakerOpening& opening : substation.heartbeat.openings) {
-      if (!substation.is_silent && opening.feeder < context_.model.feeders.size() &&
-          !context_.model.feeders[opening.feeder].is_retired &&
-          context_.model.get_feeder_substation(opening.feeder) == substation.node.index) {
+      if (!substation.is_silent && opening.feeder < context_.get_model().feeders.size() &&
+          !context_.get_model().feeders[opening.feeder].is_retired &&
+          context_.get_model().get_feeder_substation(opening.feeder) == substation.node.index) {
         add_reported_opening(opening, now, corrections);
       }
     }
@@ -48,7 +42,8 @@ RecordTrips LedgerReconciler::collect_unstored_targets(TimePoint now) const {
   RecordTrips unstored;
   for (const auto& [id, tracked] : tracker_.get_views()) {
     const EventPointer event = context_.get_history().find_event(id);
-    if (!event || id.is_test || now < event->record.detected_at + confirmation_delay) {
+    if (!event || id.is_test ||
+        now < event->record.detected_at + TrackingParameters::confirmation_delay) {
       continue;
     }
     for (const auto& [actuator, progress] : tracked->targets) {
@@ -99,7 +94,7 @@ void LedgerReconciler::add_reported_opening(const BreakerOpening& opening, TimeP
   // An operator can confirm only what the ledger has.
   const bool is_unlisted = opening.cause == OpeningCause::unproven && opening.tripped_load_mw &&
                            !entry.is_shed() && opening.opened_at > entry.closed_at &&
-                           now >= opening.opened_at + confirmation_delay &&
+                           now >= opening.opened_at + TrackingParameters::confirmation_delay &&
                            context_.estimator.breakers.is_shown_open(feeder, opening.opened_at) &&
                            !context_.estimator.breakers.was_closed_since(feeder, opening.opened_at);
   if (is_unlisted) {
@@ -114,7 +109,7 @@ void LedgerReconciler::add_reported_opening(const BreakerOpening& opening, TimeP
           ? opening.opened_at > entry.opened_at + opening_time_tolerance
           : opening.known_at >= std::max(entry.opened_at, entry.closed_at + opening_time_tolerance);
   if (opening.cause == OpeningCause::trip && is_missing &&
-      now >= opening.opened_at + confirmation_delay &&
+      now >= opening.opened_at + TrackingParameters::confirmation_delay &&
       context_.estimator.breakers.is_shown_open(feeder, opening.opened_at) &&
       !context_.estimator.breakers.was_closed_since(feeder, opening.known_at)) {
     corrections.opened_at[feeder] = opening.opened_at;
@@ -127,7 +122,8 @@ void LedgerReconciler::update_closed_feeders(TimePoint now) {
     if (!entry.is_shed()) {
       continue;
     }
-    if (context_.estimator.breakers.was_closed_since(feeder, entry.opened_at + command_life)) {
+    if (context_.estimator.breakers.was_closed_since(
+            feeder, entry.opened_at + TrackingParameters::command_life)) {
       closed_.closed_at[feeder] = context_.estimator.breakers.get_last_closed_time(feeder, now);
     } else if (entry.expected_trip &&
                context_.estimator.breakers.is_shown_open(feeder,
@@ -137,7 +133,8 @@ void LedgerReconciler::update_closed_feeders(TimePoint now) {
       // It was open before it became a target, so no restoration may close it.
       closed_.closed_at[feeder] = entry.opened_at;
     } else if (const auto seen = earlier.find(feeder);
-               seen != earlier.end() && seen->second >= entry.opened_at + command_life) {
+               seen != earlier.end() &&
+               seen->second >= entry.opened_at + TrackingParameters::command_life) {
       closed_.closed_at.insert(*seen);
     }
   }

@@ -2,6 +2,7 @@
 
 #include "controller/alarms/field_monitor.hpp"
 #include "controller/tracking/target_tracker.hpp"
+#include "controller/tracking/tracking_parameters.hpp"
 
 namespace ras {
 
@@ -10,7 +11,9 @@ namespace ras {
 /// proves an opening.
 class LedgerReconciler {
  public:
-  LedgerReconciler(const ControllerContext& context, const FieldMonitor& field_monitor,
+  using Context = ContextOf<uses::State, uses::Estimator, uses::Consensus, uses::Output>;
+
+  LedgerReconciler(const Context& context, const FieldMonitor& field_monitor,
                    TargetTracker& tracker)
       : context_(context), field_monitor_(field_monitor), tracker_(tracker) {}
 
@@ -23,13 +26,13 @@ class LedgerReconciler {
   /// The targets that have been reported as tripped, and whose events do not show that.
   RecordTrips collect_unstored_targets(TimePoint now) const;
 
-  const ControllerContext& context_;
+  Context context_;
   const FieldMonitor& field_monitor_;
   TargetTracker& tracker_;
   /// The ledger's shed feeders that have been shown closed. Followers keep them too: by the time
   /// that there is a leader, another cause may have opened one.
   RecordClosedFeeders closed_;
-  RateLimit scans_{500ms};
+  RateLimit scans_{TrackingParameters::ledger_scan_interval};
 };
 
 }  // namespace ras

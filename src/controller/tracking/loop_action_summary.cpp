@@ -41,9 +41,10 @@ EpisodeSummary summarize_with_replacements(const History& history,
     summary.makeup_feeders = unite_feeders(summary.makeup_feeders, action->order.feeders);
     for (const auto& [feeder, trip] : collect_action_trips(history, *action)) {
       const auto position = std::ranges::lower_bound(summary.tripped_feeders, feeder);
-      if (trip.outcome != TripOutcome::tripped) {
+      if (trip.outcome == TripOutcome::breaker_failed) {
         summary.failed_replacements.push_back(feeder);
-      } else if (position == summary.tripped_feeders.end() || *position != feeder) {
+      } else if (trip.outcome == TripOutcome::tripped &&
+                 (position == summary.tripped_feeders.end() || *position != feeder)) {
         summary.tripped_feeders.insert(position, feeder);
         summary.tripped_mw += trip.load_mw;
       }

@@ -3,11 +3,12 @@
 #include "controller/tracking/target_tracker.hpp"
 
 #include "controller/alarms/alarm_conditions.hpp"
-#include "controller/alarms/episode_alarms.hpp"
 #include "controller/alarms/unit_alarms.hpp"
 #include "controller/estimation/state_estimator.hpp"
 #include "controller/state/feeder_set.hpp"
 #include "controller/state/prefix_entry.hpp"
+#include "controller/tracking/episode_alarms.hpp"
+#include "controller/tracking/tracking_parameters.hpp"
 #include "scheme/protocol/target_bitmap.hpp"
 #include "scheme/protocol/timing.hpp"
 
@@ -132,7 +133,7 @@ void TargetTracker::synchronize_events(TimePoint now) {
   const EventLog& log = registry_.get_log();
   const auto track_event = [&](const EventRecord& record) {
     // Beyond the horizon the registry forgets the events that decide the entry.
-    if (now < record.detected_at + EventRegistry::horizon) {
+    if (now < record.detected_at + TrackingParameters::event_horizon) {
       EventPrefix prefix = log.find_prefix(record);
       if (prefix.table.version == default_version && !record.id.is_test) {
         // The local default counts every earlier loss, also one that no quorum has committed.
@@ -187,8 +188,8 @@ PrefixEntry TargetTracker::compute_targets(const EventPrefix& prefix) const {
   PrefixEntry entry = compute_from(extended);
   // The table can be for a later grid model.
   std::erase_if(entry.feeders,
-                [&](FeederId feeder) { return feeder >= context_.model.feeders.size(); });
-  entry.units.erase(entry.units.lower_bound(UnitId(context_.model.generators.size())),
+                [&](FeederId feeder) { return feeder >= context_.get_model().feeders.size(); });
+  entry.units.erase(entry.units.lower_bound(UnitId(context_.get_model().generators.size())),
                     entry.units.end());
   return entry;
 }
@@ -208,7 +209,7 @@ void TargetTracker::update_entry(Event& event, const EventPrefix& prefix, TimePo
     has_unknown_entry_ = true;
     for (const auto& [first_feeder, notice] : event.notices) {
       event.entry.feeders = unite_feeders(
-          event.entry.feeders, list_feeders(notice.targets, context_.model.feeders.size()));
+          event.entry.feeders, list_feeders(notice.targets, context_.get_model().feeders.size()));
     }
   }
   const std::vector<ActuatorId> targets =
@@ -263,7 +264,9 @@ void TargetTracker::add_alarms(TimePoint now, std::vector<Alarm>& alarms) const 
       add_alarm(alarms, alarm_names::unknown_event, to_string(id),
                 "this controller lacks its local default, and reports only confirmed targets");
     }
-    if (id.is_test || event.pending.empty() || context_.get_history().find_event(id) ||
+    if (id.is_test || event.pending.empty() ||
+        context_.get_history().was_monitor_only(event.progress.record.detected_at) ||
+        context_.get_history().find_event(id) ||
         now < event.progress.record.detected_at + get_final_report_delay()) {
       continue;
     }
@@ -279,12 +282,12 @@ void TargetTracker::add_alarms(TimePoint now, std::vector<Alarm>& alarms) const 
       }
     }
     if (!missing_units.empty()) {
-      add_untripped_unit_alarm(context_.model, id, event.progress.confirmed_unit_mw,
+      add_untripped_unit_alarm(context_.get_model(), id, event.progress.confirmed_unit_mw,
                                sum_outputs_mw(event.entry.units), missing_units, alarms);
       alarms.back().is_latched = true;
     }
     if (!missing.empty() && event.progress.confirmed_mw < min_shed_fraction * event.entry.load_mw) {
-      add_incomplete_shed_alarm(context_.model, id, event.progress.confirmed_mw,
+      add_incomplete_shed_alarm(context_.get_model(), id, event.progress.confirmed_mw,
                                 event.entry.load_mw, missing, alarms);
       alarms.back().is_latched = true;
     }

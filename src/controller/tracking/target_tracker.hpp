@@ -3,9 +3,10 @@
 #include <deque>
 #include <set>
 
-#include "controller/controller_view.hpp"
 #include "controller/tracking/event_registry.hpp"
+#include "controller/tracking/tracking_parameters.hpp"
 #include "controller/tracking/unapplied_tables.hpp"
+#include "controller/types/controller_view.hpp"
 
 namespace ras {
 
@@ -13,6 +14,9 @@ namespace ras {
 /// neither a leader nor, given a notice with a bitmap, the table.
 class TargetTracker {
  public:
+  using Context =
+      ContextOf<uses::State, uses::Estimator, uses::Consensus, uses::Clock, uses::Output>;
+
   /// Every target has a status this long after the detection, plus at most one tick. On the
   /// default network over 99% have been confirmed by then, and it leaves 33 ms for a slow host.
   static Duration get_first_report_delay() { return timing::trip_deadline + 15ms; }
@@ -21,7 +25,7 @@ class TargetTracker {
     return timing::event_life + timing::scale_to_network(500ms);
   }
 
-  TargetTracker(const ControllerContext& context, const EventRegistry& registry)
+  TargetTracker(const Context& context, const EventRegistry& registry)
       : context_(context), registry_(registry) {}
 
   /// The registry must have been given the notice's events.
@@ -87,7 +91,7 @@ class TargetTracker {
     /// The least advanced status in pending, where no status at all is the least.
     std::optional<TargetStatus> lowest_status;
     /// Limits the visits of pending once every target has a status and the deadline has passed.
-    RateLimit late_visits{25ms};
+    RateLimit late_visits{TrackingParameters::late_visit_interval};
   };
 
   void synchronize_events(TimePoint now);
@@ -106,7 +110,7 @@ class TargetTracker {
   void report_status(Event& event, ActuatorId actuator, TargetStatus status, TimePoint now);
   void repeat_event(Event& event, TimePoint now);
 
-  const ControllerContext& context_;
+  Context context_;
   const EventRegistry& registry_;
   std::map<EventId, Event> events_;
   UnappliedTables unapplied_tables_;

@@ -3,6 +3,7 @@
 #include "controller/estimation/state_estimator.hpp"
 #include "controller/state/statements.hpp"
 #include "controller/tracking/target_tracker.hpp"
+#include "controller/tracking/tracking_parameters.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
@@ -14,14 +15,8 @@ constexpr std::array<Duration, 2> repeat_delays = {200ms, 290ms};
 constexpr std::size_t max_repeats_per_tick = 128;
 /// No more could be sent before their event expires.
 constexpr std::size_t max_queued_repeat_count = 4096;
-/// After a target's final report. Only its substation can attribute a later opening to the event.
-constexpr Duration max_opening_delay = 1s;
 Duration get_report_deadline() {
   return timing::trip_deadline + 50ms;
-}
-
-TargetStatus to_status(TripOutcome outcome) {
-  return outcome == TripOutcome::tripped ? TargetStatus::tripped : TargetStatus::breaker_failed;
 }
 
 std::optional<TargetStatus> find_confirmed_status(const auto& events, ActuatorId actuator) {
@@ -108,9 +103,9 @@ TripRelay TargetTracker::update_targets(Event& event, TimePoint now) {
   // An open breaker says nothing about a test, or once a later table's event may have opened it,
   // or if this controller started too late to see when it opened.
   const bool trusts_telemetry =
-      !record.id.is_test &&
+      !record.id.is_test && !context_.get_history().was_monitor_only(record.detected_at) &&
       context_.clock.get_start_time() <
-          record.detected_at + get_final_report_delay() + max_opening_delay &&
+          record.detected_at + get_final_report_delay() + TrackingParameters::max_opening_delay &&
       (now < record.detected_at + get_final_report_delay() ||
        !is_covered(registry_.get_log().get_events().back().table, record));
   const TimePoint open_since = find_reclose_end(context_.get_history(), record.detected_at);
@@ -125,15 +120,15 @@ TripRelay TargetTracker::update_targets(Event& event, TimePoint now) {
       status = std::max(status, find_confirmed_status(siblings, actuator));
     }
     target.has_stayed_closed |= context_.estimator.breakers.is_shown_closed(
-        actuator, target.deadlines.final_report_at + max_opening_delay);
+        actuator, target.deadlines.final_report_at + TrackingParameters::max_opening_delay);
     if (target.is_relayed || (stored && is_target_open(*stored, actuator)) ||
-        (trusts_telemetry && !target.has_stayed_closed &&
+        (trusts_telemetry && !target.has_stayed_closed && status != TargetStatus::blocked &&
          context_.estimator.breakers.is_shown_open(actuator, open_since))) {
       status = TargetStatus::tripped;
     } else if (status < TargetStatus::unreachable && now >= target.deadlines.first_report_at) {
       const bool is_unreachable = now >= target.deadlines.final_report_at ||
                                   context_.estimator.nodes.is_silent(
-                                      get_actuator_substation(context_.model, actuator), now);
+                                      get_actuator_substation(context_.get_model(), actuator), now);
       status = is_unreachable ? TargetStatus::unreachable : TargetStatus::unconfirmed;
     }
     if (std::exchange(target.reported_status, status) != status) {
@@ -145,7 +140,7 @@ TripRelay TargetTracker::update_targets(Event& event, TimePoint now) {
       actuator.is_unit() ? opened.units.push_back(actuator.get_unit())
                          : opened.feeders.push_back(actuator.get_feeder());
     }
-    item = status == TargetStatus::tripped ? event.pending.erase(item) : std::next(item);
+    item = status >= TargetStatus::blocked ? event.pending.erase(item) : std::next(item);
   }
   return opened;
 }
@@ -171,7 +166,7 @@ void TargetTracker::repeat_event(Event& event, TimePoint now) {
   ++event.repeat_count;
   std::set<SubstationId> substations;
   for (const auto& [actuator, target] : event.pending) {
-    const SubstationId substation = get_actuator_substation(context_.model, actuator);
+    const SubstationId substation = get_actuator_substation(context_.get_model(), actuator);
     if (target.reported_status < TargetStatus::breaker_failed &&
         repeats_.size() < max_queued_repeat_count && substations.insert(substation).second) {
       // Any notice serves a unit, since no bitmap lists one.

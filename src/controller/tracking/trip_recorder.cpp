@@ -3,6 +3,7 @@
 #include "controller/estimation/state_estimator.hpp"
 #include "controller/state/record_revision.hpp"
 #include "controller/state/statements.hpp"
+#include "controller/tracking/tracking_parameters.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
@@ -13,15 +14,15 @@ constexpr std::size_t max_waiting_per_sender = 16;
 constexpr std::size_t max_trips_per_batch = 8192;
 /// The largest statement is about as large as this many trips.
 constexpr std::size_t trips_per_statement = 16;
-constexpr Duration resubmission_interval = 1s;
-/// The leader normally commits a confirmation well within this time.
-constexpr Duration forwarding_delay = 1s;
-constexpr Duration waiting_life = 10s;
 
 bool is_complete(const Acknowledgement& acknowledgement, const Confirmation& confirmation) {
   return acknowledgement.events.size() == confirmation.events.size() &&
          acknowledgement.trips.size() == confirmation.trips.size() &&
          acknowledgement.statements.size() == confirmation.statements.size();
+}
+
+bool is_full(const RecordTrips& batch) {
+  return batch.trips.size() + trips_per_statement * batch.statements.size() >= max_trips_per_batch;
 }
 
 void append_event(RecordTrips& batch, const EventRegistry::KnownEvent& known) {
@@ -63,7 +64,8 @@ void TripRecorder::add_waiting(NodeId sender, const Confirmation& confirmation, 
            held.statements == confirmation.statements;
   });
   if (!is_repeat && waiting_.count(sender) < max_waiting_per_sender) {
-    waiting_.emplace(sender, Waiting{confirmation, now, RateLimit(resubmission_interval)});
+    waiting_.emplace(
+        sender, Waiting{confirmation, now, RateLimit(TrackingParameters::resubmission_interval)});
     is_busy_ |= context_.consensus.is_ready_leader;
   }
 }
@@ -115,7 +117,11 @@ void TripRecorder::append_unstored_event(RecordTrips& batch, const EventId& even
   }
 }
 
-void TripRecorder::append_trip(RecordTrips& batch, const TripRecord& trip) const {
+void TripRecorder::append_trip(RecordTrips& batch, const TripRecord& trip) {
+  if (context_.state.has_trip(trip) ||
+      (context_.consensus.is_ready_leader && !uncommitted_.try_add(trip))) {
+    return;
+  }
   TripRecord& appended = batch.trips.emplace_back(StoredTrip{trip}).trip;
   // A substation that has just started can trip a feeder before its first measurement. It removes
   // no load if the feeder was shed already.
@@ -138,11 +144,15 @@ void TripRecorder::append_trip(RecordTrips& batch, const TripRecord& trip) const
   }
 }
 
-void TripRecorder::append_statement(RecordTrips& batch, NodeStatement stated) const {
+void TripRecorder::append_statement(RecordTrips& batch, NodeStatement stated) {
+  if (context_.state.has_statement(stated) ||
+      (context_.consensus.is_ready_leader && !uncommitted_.try_add(stated))) {
+    return;
+  }
   if (const EventRecord* const report = find_statement_report(stated.statement)) {
     append_unstored_event(batch, registry_.resolve_id(*report));
   } else if (auto& opening = std::get<UncommandedOpening>(stated.statement);
-             !opening.is_observed && opening.feeder < context_.model.feeders.size()) {
+             !opening.is_observed && opening.feeder < context_.get_model().feeders.size()) {
     opening.load_mw = context_.estimator.breakers.get_last_load_mw(opening.feeder);
   }
   batch.statements.push_back(std::move(stated));
@@ -181,13 +191,15 @@ void TripRecorder::acknowledge_committed() {
 
 void TripRecorder::restart_submissions() {
   event_submissions_.clear();
+  uncommitted_ = {};
   for (auto& [sender, waiting] : waiting_) {
     waiting.submissions.reset();
   }
 }
 
 bool TripRecorder::may_submit(TimePoint received_at, TimePoint now) const {
-  return context_.consensus.is_ready_leader || now >= received_at + forwarding_delay;
+  return context_.consensus.is_ready_leader ||
+         now >= received_at + TrackingParameters::forwarding_delay;
 }
 
 void TripRecorder::advance(TimePoint now) {
@@ -196,12 +208,18 @@ void TripRecorder::advance(TimePoint now) {
   }
   is_busy_ = false;
   std::erase_if(waiting_, [&](const auto& entry) {
-    return std::chrono::abs(now - entry.second.received_at) > waiting_life;
+    return std::chrono::abs(now - entry.second.received_at) > TrackingParameters::waiting_life;
   });
   const raft::Status& consensus = context_.consensus;
   if (!consensus.is_caught_up || !consensus.leader || !context_.clock.is_confirmed() ||
       (consensus.leader == context_.index && !consensus.is_ready_leader)) {
     return;
+  }
+  if (!consensus.is_ready_leader && !forwarded_batches_.is_due(now)) {
+    return;
+  }
+  if (context_.outbox.proposals.empty()) {
+    uncommitted_.release_committed(consensus);
   }
   RecordTrips batch{.proposed_at = now};
   collect_events(batch, now);
@@ -210,8 +228,12 @@ void TripRecorder::advance(TimePoint now) {
     return;
   }
   if (consensus.is_ready_leader) {
+    is_busy_ = is_full(batch);
     context_.outbox.proposals.emplace_back(std::move(batch));
   } else {
+    if (is_full(batch)) {
+      forwarded_batches_.try_acquire(now);
+    }
     context_.outbox.peer_messages.emplace_back(*consensus.leader, std::move(batch));
   }
 }
@@ -231,7 +253,7 @@ void TripRecorder::collect_events(RecordTrips& batch, TimePoint now) {
     if (is_committed || now < stable_at || !may_submit(known.heard_at, now)) {
       continue;
     }
-    const EventSubmission fresh{known.record, RateLimit(resubmission_interval)};
+    const EventSubmission fresh{known.record, RateLimit(TrackingParameters::resubmission_interval)};
     EventSubmission& submission = event_submissions_.try_emplace(id, fresh).first->second;
     if (submission.record != known.record) {
       submission = fresh;
@@ -247,8 +269,8 @@ void TripRecorder::collect_trips(RecordTrips& batch, TimePoint now) {
     return event_submissions_.contains(event) || context_.get_history().find_event(event);
   };
   for (auto& [sender, waiting] : waiting_) {
-    if (batch.trips.size() + trips_per_statement * batch.statements.size() >= max_trips_per_batch ||
-        !may_submit(waiting.received_at, now) || !waiting.submissions.is_due(now)) {
+    if (is_full(batch) || !may_submit(waiting.received_at, now) ||
+        !waiting.submissions.is_due(now)) {
       continue;
     }
     std::vector<TripRecord> trips = registry_.resolve_ids(waiting.confirmation).trips;
@@ -265,9 +287,7 @@ void TripRecorder::collect_trips(RecordTrips& batch, TimePoint now) {
     }
     waiting.was_submitted = true;
     for (const TripRecord& trip : trips) {
-      if (!context_.state.has_trip(trip)) {
-        append_trip(batch, trip);
-      }
+      append_trip(batch, trip);
     }
     for (NodeStatement& stated : statements) {
       append_statement(batch, std::move(stated));

@@ -1,6 +1,8 @@
 #pragma once
 
 #include "controller/tracking/event_registry.hpp"
+#include "controller/tracking/tracking_parameters.hpp"
+#include "controller/tracking/uncommitted_records.hpp"
 
 namespace ras {
 
@@ -11,7 +13,10 @@ namespace ras {
 /// durable, because the senders repeat until they are acknowledged.
 class TripRecorder {
  public:
-  TripRecorder(const ControllerContext& context, const EventRegistry& registry)
+  using Context = ContextOf<uses::State, uses::Estimator, uses::Telemetry, uses::Consensus,
+                            uses::Clock, uses::Output>;
+
+  TripRecorder(const Context& context, const EventRegistry& registry)
       : context_(context), registry_(registry) {}
 
   /// The sender must own everything that the confirmation names.
@@ -50,17 +55,21 @@ class TripRecorder {
   void add_waiting(NodeId sender, const Confirmation& confirmation, TimePoint now);
   /// Appends the event unless it is stored, since an uncommitted ID is not unique.
   void append_unstored_event(RecordTrips& batch, const EventId& event) const;
-  void append_statement(RecordTrips& batch, NodeStatement stated) const;
-  void append_trip(RecordTrips& batch, const TripRecord& trip) const;
+  // On the leader, these skip a record that is in its log already.
+  void append_statement(RecordTrips& batch, NodeStatement stated);
+  void append_trip(RecordTrips& batch, const TripRecord& trip);
   void collect_events(RecordTrips& batch, TimePoint now);
   void collect_trips(RecordTrips& batch, TimePoint now);
   bool may_submit(TimePoint received_at, TimePoint now) const;
 
-  const ControllerContext& context_;
+  Context context_;
   const EventRegistry& registry_;
   std::multimap<NodeId, Waiting> waiting_;
   std::map<EventId, EventSubmission> event_submissions_;
-  RateLimit batches_{25ms};
+  UncommittedRecords uncommitted_;
+  RateLimit batches_{TrackingParameters::batch_interval};
+  /// Only for the full batches that a follower forwards.
+  RateLimit forwarded_batches_{TrackingParameters::forwarded_batches_interval};
   bool is_busy_ = false;
 };
 

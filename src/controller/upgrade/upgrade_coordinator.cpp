@@ -2,14 +2,10 @@
 
 #include "controller/alarms/alarm_conditions.hpp"
 #include "controller/estimation/estimator_parameters.hpp"
+#include "controller/upgrade/upgrade_parameters.hpp"
 
 namespace ras {
 namespace {
-
-/// Every node that runs has sent a heartbeat within this time.
-constexpr Duration heartbeat_round_time = 1200ms;
-/// An upgrade that takes longer has probably been forgotten, so its notice becomes an alarm.
-constexpr Duration max_upgrade_time = 24h;
 
 std::vector<ElementId> make_node_elements(std::span<const NodeId> nodes) {
   std::vector<ElementId> elements;
@@ -52,15 +48,18 @@ std::optional<std::string> find_finish_refusal(const GridModel& model, const Upg
 
 }  // namespace
 
-UpgradeCoordinator::UpgradeCoordinator(ControllerContext& context, const EventRegistry& registry,
+UpgradeCoordinator::UpgradeCoordinator(const Context& context,
+                                       std::shared_ptr<const UpgradeStatus>& status,
+                                       const EventRegistry& registry,
                                        const FieldMonitor& field_monitor,
                                        std::uint32_t controller_count, Duration monotonic)
     : context_(context),
+      status_(status),
       registry_(registry),
       field_monitor_(field_monitor),
       started_at_(monotonic),
       peers_(controller_count) {
-  context_.upgrade = std::make_shared<const UpgradeStatus>(survey_nodes(monotonic));
+  status_ = std::make_shared<const UpgradeStatus>(survey_nodes(monotonic));
 }
 
 void UpgradeCoordinator::add_peer_heartbeat(std::uint32_t peer, const Heartbeat& heartbeat,
@@ -111,10 +110,11 @@ std::optional<OperatorRequest> UpgradeCoordinator::advance(Duration monotonic) {
   const bool is_ready = is_pending && status.outdated_nodes.empty() && status.silent_nodes.empty();
   ready_since_ = is_ready ? std::optional(ready_since_.value_or(monotonic)) : std::nullopt;
   if (is_ready && !history.upgrade_hold) {
-    status.finishes_at = now + std::max(*ready_since_ + soak_time - monotonic, Duration{});
+    status.finishes_at =
+        now + std::max(*ready_since_ + UpgradeParameters::soak_time - monotonic, Duration{});
   }
   const bool is_due = status.finishes_at == now && !status.is_scheme_busy;
-  context_.upgrade = std::make_shared<const UpgradeStatus>(std::move(status));
+  status_ = std::make_shared<const UpgradeStatus>(std::move(status));
   if (!is_due || !context_.consensus.is_ready_leader || !proposals_.try_acquire(now)) {
     return std::nullopt;
   }
@@ -127,7 +127,7 @@ std::optional<OperatorRequest> UpgradeCoordinator::advance(Duration monotonic) {
 void UpgradeCoordinator::propose_first_level(const UpgradeStatus& status, Duration monotonic) {
   const bool has_heard_running_nodes =
       status.silent_nodes.empty() ||
-      monotonic >= started_at_ + timing::scale_to_network(heartbeat_round_time);
+      monotonic >= started_at_ + timing::scale_to_network(UpgradeParameters::heartbeat_round_time);
   if (context_.consensus.is_ready_leader && has_heard_running_nodes &&
       proposals_.try_acquire(context_.clock.get_time(monotonic))) {
     context_.outbox.proposals.emplace_back(RaiseFormatLevel{newest_format_level});
@@ -136,27 +136,27 @@ void UpgradeCoordinator::propose_first_level(const UpgradeStatus& status, Durati
 
 void UpgradeCoordinator::add_alarms(Duration monotonic, std::vector<Alarm>& alarms) const {
   const History& history = context_.get_history();
-  const UpgradeStatus& status = *context_.upgrade;
+  const UpgradeStatus& status = *status_;
   if (history.format_level == newest_format_level) {
     if (const std::vector<NodeId> nodes = list_running_outdated_nodes(status); !nodes.empty()) {
-      add_alarm(
-          alarms, alarm_names::release_outdated, "",
-          fmt::format("format level {} is committed, but these nodes run the previous "
-                      "release: {}",
-                      to_number(history.format_level), list_node_names(context_.model, nodes)),
-          make_node_elements(nodes));
+      add_alarm(alarms, alarm_names::release_outdated, "",
+                fmt::format("format level {} is committed, but these nodes run the previous "
+                            "release: {}",
+                            to_number(history.format_level),
+                            list_node_names(context_.get_model(), nodes)),
+                make_node_elements(nodes));
     }
   } else if (!is_first_level_pending_) {
-    const std::string reason =
-        history.upgrade_hold
-            ? fmt::format("{} holds it", history.upgrade_hold->user)
-            : find_finish_refusal(context_.model, status, {}).value_or("it is about to finish");
+    const std::string reason = history.upgrade_hold
+                                   ? fmt::format("{} holds it", history.upgrade_hold->user)
+                                   : find_finish_refusal(context_.get_model(), status, {})
+                                         .value_or("it is about to finish");
     add_alarm(alarms, alarm_names::upgrade_pending, "", reason);
-    alarms.back().is_notice = monotonic < started_at_ + max_upgrade_time;
+    alarms.back().is_notice = monotonic < started_at_ + UpgradeParameters::max_upgrade_time;
   }
 }
 
-std::optional<std::string> find_format_refusal(const ControllerContext& context,
+std::optional<std::string> find_format_refusal(const ContextOf<uses::State, uses::Upgrade>& context,
                                                const OperatorCommand& command) {
   const History& history = context.get_history();
   const UpgradeStatus& status = *context.upgrade;
@@ -186,13 +186,13 @@ std::optional<std::string> find_format_refusal(const ControllerContext& context,
   if (finish != nullptr) {
     return finish->is_automatic && history.upgrade_hold
                ? "the upgrade is held"
-               : find_finish_refusal(context.model, status, *finish);
+               : find_finish_refusal(context.get_model(), status, *finish);
   }
   // The previous release ignores the hold, so it would be missing from that controller's state.
   std::vector<NodeId> controllers = status.outdated_nodes;
   std::erase_if(controllers, [](NodeId node) { return node.role != Role::controller; });
   if (!controllers.empty()) {
-    return "upgrade these controllers first: " + list_node_names(context.model, controllers);
+    return "upgrade these controllers first: " + list_node_names(context.get_model(), controllers);
   }
   return std::nullopt;
 }

@@ -5,20 +5,19 @@
 
 #include "controller/alarms/field_monitor.hpp"
 #include "controller/tracking/event_registry.hpp"
-#include "controller/upgrade/upgrade_status.hpp"
+#include "controller/types/upgrade_status.hpp"
+#include "controller/upgrade/upgrade_parameters.hpp"
 
 namespace ras {
 
 class UpgradeCoordinator {
  public:
-  /// Every node must report the newest level for this long, which shows that none is restarting in
-  /// a loop or being rolled back.
-  static constexpr Duration soak_time = 30s;
+  using Context = ContextOf<uses::State, uses::Consensus, uses::Clock, uses::Output>;
 
-  /// It sets context.upgrade.
-  UpgradeCoordinator(ControllerContext& context, const EventRegistry& registry,
-                     const FieldMonitor& field_monitor, std::uint32_t controller_count,
-                     Duration monotonic);
+  /// Maintains status.
+  UpgradeCoordinator(const Context& context, std::shared_ptr<const UpgradeStatus>& status,
+                     const EventRegistry& registry, const FieldMonitor& field_monitor,
+                     std::uint32_t controller_count, Duration monotonic);
 
   void add_peer_heartbeat(std::uint32_t peer, const Heartbeat& heartbeat, Duration monotonic);
   /// Returns the request that a leader must submit now, if any.
@@ -37,7 +36,8 @@ class UpgradeCoordinator {
   UpgradeStatus survey_nodes(Duration monotonic) const;
   void propose_first_level(const UpgradeStatus& status, Duration monotonic);
 
-  ControllerContext& context_;
+  Context context_;
+  std::shared_ptr<const UpgradeStatus>& status_;
   const EventRegistry& registry_;
   const FieldMonitor& field_monitor_;
   const Duration started_at_;
@@ -45,12 +45,12 @@ class UpgradeCoordinator {
   /// Since when every node has been heard at the newest level, on the monotonic clock.
   std::optional<Duration> ready_since_;
   bool is_first_level_pending_ = false;
-  RateLimit proposals_{1s};
+  RateLimit proposals_{UpgradeParameters::proposal_interval};
 };
 
 /// Why the format level, or the releases of the nodes, do not allow the command; nullopt if they
 /// do.
-std::optional<std::string> find_format_refusal(const ControllerContext& context,
+std::optional<std::string> find_format_refusal(const ContextOf<uses::State, uses::Upgrade>& context,
                                                const OperatorCommand& command);
 
 }  // namespace ras

@@ -5,17 +5,17 @@
 
 #include "base/errors.hpp"
 #include "base/files.hpp"
+#include "field/daemon/field_daemon_parameters.hpp"
 #include "net/transport/event_loop.hpp"
 
 namespace ras {
 
 ClockReading read_clocks() {
-  constexpr Duration max_read_time = 20us;
   constexpr int max_attempt_count = 8;
   ClockReading clocks;
   for (int attempt = 0; attempt < max_attempt_count; ++attempt) {
     clocks = {read_monotonic_clock(), read_wall_clock()};
-    if (read_monotonic_clock() - clocks.monotonic <= max_read_time) {
+    if (read_monotonic_clock() - clocks.monotonic <= FieldDaemonParameters::max_read_time) {
       break;
     }
   }

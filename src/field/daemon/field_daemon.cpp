@@ -5,6 +5,7 @@
 
 #include "base/errors.hpp"
 #include "base/scheduling.hpp"
+#include "field/daemon/field_daemon_parameters.hpp"
 #include "field/daemon/service_watchdog.hpp"
 #include "field/daemon/stored_files.hpp"
 #include "scheme/protocol/frame.hpp"
@@ -13,15 +14,12 @@
 namespace ras {
 namespace {
 
-constexpr Duration counters_interval = 5s;
-constexpr Duration path_check_interval = 1s;
 /// A state machine has at most one write of each file in progress, and adds one at its stop.
 /// The daemon adds the copy of FirstFeeders, and the replay windows, also at its stop.
 constexpr std::size_t max_queued_writes = 6;
 constexpr std::size_t max_queued_decodings = 8;
 /// A flood of datagrams extends a hold by at most this many batches.
 constexpr std::size_t max_queued_batch_count = 32;
-constexpr Duration stall_recovery_time = 10ms;
 constexpr std::size_t max_telemetry_segment_count = 32;
 
 }  // namespace
@@ -51,7 +49,7 @@ FieldDaemon::FieldDaemon(std::filesystem::path config_path, NodeConfig config, F
   }
   wan_.watch_addresses(loop_);
   loop_.watch_signals({SIGTERM, SIGINT, SIGHUP}, [this](int signal) { handle_signal(signal); });
-  // A whole table takes milliseconds to decode. A substation's one zone is not worth a thread.
+  // A whole table takes a millisecond to decompress. A substation's one zone is not worth a thread.
   if (config_.node.role == Role::detector) {
     table_decoder_.emplace(max_queued_decodings);
     node_.defer_table_decoding();
@@ -134,8 +132,6 @@ void FieldDaemon::handle_probe(const Datagram& datagram, ProbeType type) {
 
 bool FieldDaemon::screen_fragment(ByteView datagram) {
   const Duration monotonic = read_monotonic_clock();
-  control_poller_.observe_fragment(monotonic);
-  deadline_.reset();
   const auto fingerprint = recent_fragments_.compute_fingerprint(datagram);
   if (recent_fragments_.contains(fingerprint, monotonic)) {
     return true;
@@ -250,7 +246,7 @@ void FieldDaemon::announce_configuration() {
 ClockReading FieldDaemon::read_queued_input() {
   // Such a trip is late anyway, and what stalled this process can have stalled the host's network.
   if (wake_up_delay_ > timing::trip_deadline - timing::arrival_bound) {
-    const Duration end = read_monotonic_clock() + stall_recovery_time;
+    const Duration end = read_monotonic_clock() + FieldDaemonParameters::stall_recovery_time;
     while (read_monotonic_clock() < end) {
       loop_.run_once(end);
     }
@@ -265,7 +261,6 @@ ClockReading FieldDaemon::read_queued_input() {
 }
 
 void FieldDaemon::handle_timers() {
-  control_poller_.handle_timer(read_monotonic_clock());
   Duration monotonic = read_monotonic_clock();
   if (monotonic >= deferred_notices_.get_deadline()) {
     handle_deferred_notices();
@@ -286,11 +281,11 @@ void FieldDaemon::handle_timers() {
   if (probe_schedule_) {
     send_path_probes(monotonic);
   } else if (monotonic >= path_check_due_at_) {
-    path_check_due_at_ = monotonic + path_check_interval;
+    path_check_due_at_ = monotonic + FieldDaemonParameters::path_check_interval;
     node_.set_failed_paths(path_monitor_.list_failed_paths(monotonic));
   }
   if (monotonic >= counters_due_at_) {
-    counters_due_at_ = monotonic + counters_interval;
+    counters_due_at_ = monotonic + FieldDaemonParameters::counters_interval;
     log_counters();
     store_replay_windows(false);
   }
@@ -301,8 +296,7 @@ Duration FieldDaemon::get_deadline() const {
   const Duration clock_offset = node_.get_time({}).time_since_epoch();
   return std::min({node_.get_deadline(), station_deadline.time_since_epoch() - clock_offset,
                    probe_schedule_ ? probe_schedule_->get_deadline() : Duration::max(),
-                   control_poller_.get_deadline(), unicast_.get_deadline(),
-                   deferred_notices_.get_deadline()});
+                   unicast_.get_deadline(), deferred_notices_.get_deadline()});
 }
 
 void FieldDaemon::send_message(const OutgoingMessage& outgoing) {
@@ -318,10 +312,6 @@ void FieldDaemon::send_message(const OutgoingMessage& outgoing) {
     queue_telemetry(outgoing.planes);
   } else {
     wan_.send_message(outgoing, datagram_);
-  }
-  if (const auto* const heartbeat = std::get_if<Heartbeat>(&outgoing.message);
-      heartbeat != nullptr && heartbeat->time_request) {
-    control_poller_.observe_time_request(read_monotonic_clock());
   }
 }
 

@@ -2,11 +2,10 @@
 
 #include <memory>
 
-#include "admin/config/first_feeders.hpp"
-#include "admin/config/identity_files.hpp"
 #include "base/background_worker.hpp"
 #include "base/log.hpp"
-#include "field/daemon/control_poller.hpp"
+#include "config/first_feeders.hpp"
+#include "config/identity_files.hpp"
 #include "field/daemon/daemon_program.hpp"
 #include "field/daemon/path_supervision.hpp"
 #include "field/daemon/recent_datagrams.hpp"
@@ -81,8 +80,6 @@ class FieldDaemon {
   EventLoop loop_;
   Authenticator authenticator_;
   Wan wan_;
-  ControlPoller control_poller_{wan_, loop_,
-                                [this](const Datagram& datagram) { handle_datagram(datagram); }};
   UnicastScheduler unicast_;
   StationLan station_lan_;
   ReplayWindowFile replay_windows_{config_, station_lan_, read_monotonic_clock()};

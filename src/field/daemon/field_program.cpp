@@ -2,8 +2,8 @@
 
 #include <malloc.h>
 
-#include "admin/config/data_directory.hpp"
 #include "base/errors.hpp"
+#include "config/data_directory.hpp"
 
 namespace ras {
 

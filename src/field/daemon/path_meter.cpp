@@ -4,6 +4,8 @@
 
 #include <numeric>
 
+#include "field/daemon/field_daemon_parameters.hpp"
+
 namespace ras {
 namespace {
 
@@ -31,8 +33,6 @@ constexpr ProbeField sending_time_field{7, 4};
 constexpr std::size_t tag_offset = 11;
 constexpr ProbeField substation_field{19, 2};
 constexpr ProbeField arrival_time_field{21, 4};
-
-constexpr Duration max_echo_age = 1s;
 
 std::uint32_t truncate_time(TimePoint time) {
   return static_cast<std::uint32_t>(time.time_since_epoch().count());
@@ -88,7 +88,7 @@ std::optional<std::uint32_t> PathMeter::handle_echo(ByteView echo, TimePoint now
   const Duration round_trip = subtract_times(truncate_time(now), sent_us);
   const Tag expected = compute_tag(substation, plane, sent_us);
   if (sodium_memcmp(expected.data(), &echo[tag_offset], expected.size()) != 0 || round_trip < 0us ||
-      round_trip > max_echo_age) {
+      round_trip > FieldDaemonParameters::max_echo_age) {
     return std::nullopt;
   }
   // Any other value shows a wrong clock or a stall, and not the path.

@@ -2,14 +2,13 @@
 
 #include <algorithm>
 
+#include "field/daemon/field_daemon_parameters.hpp"
 #include "field/daemon/path_meter.hpp"
 
 namespace ras {
 namespace {
 
 constexpr std::uint32_t unicast_batch_size = 4;
-/// The least time for each substation of a regular sweep, once the measurement has started.
-constexpr Duration min_probe_spacing = 50ms;
 /// The first sweep is once more as fast for so many feeders of the largest entry, up to a limit.
 constexpr std::size_t feeders_per_speed_step = 25;
 constexpr std::size_t max_speed_factor = 20;
@@ -38,7 +37,7 @@ Duration ProbeSchedule::get_interval() const {
 
 void ProbeSchedule::start_measurement(std::size_t largest_entry_size, Duration now) {
   is_measuring_ = true;
-  period_ = std::max(period_, substation_count_ * min_probe_spacing);
+  period_ = std::max(period_, substation_count_ * FieldDaemonParameters::min_probe_spacing);
   speed_factor_ = static_cast<int>(
       std::clamp<std::size_t>(largest_entry_size / feeders_per_speed_step, 1, max_speed_factor));
   // Detectors that swept in step would all send to one substation at once.

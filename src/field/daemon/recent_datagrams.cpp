@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "field/daemon/field_daemon_parameters.hpp"
+
 namespace ras {
 
 RecentDatagrams::RecentDatagrams(std::size_t capacity) : entries_(capacity) {
@@ -25,7 +27,8 @@ bool RecentDatagrams::contains(Fingerprint fingerprint, Duration monotonic) cons
 }
 
 void RecentDatagrams::add(Fingerprint fingerprint, Duration monotonic) {
-  entries_[next_index_++ % entries_.size()] = {fingerprint, monotonic + retention};
+  entries_[next_index_++ % entries_.size()] = {
+      fingerprint, monotonic + FieldDaemonParameters::datagram_retention};
 }
 
 }  // namespace ras

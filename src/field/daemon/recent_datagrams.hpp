@@ -13,9 +13,6 @@ class RecentDatagrams {
  public:
   using Fingerprint = std::uint64_t;
 
-  /// After this time a repeat takes the full path again, which counts a replay as expired.
-  static constexpr Duration retention = 200ms;
-
   explicit RecentDatagrams(std::size_t capacity = 16);
 
   Fingerprint compute_fingerprint(ByteView datagram) const;

@@ -1,16 +1,15 @@
 #include "field/daemon/replay_window_file.hpp"
 
-#include "admin/config/file_names.hpp"
 #include "base/errors.hpp"
 #include "base/files.hpp"
+#include "config/file_names.hpp"
+#include "field/daemon/field_daemon_parameters.hpp"
 #include "scheme/protocol/digest.hpp"
 
 namespace ras {
 namespace {
 
 constexpr std::uint8_t replay_window_format = 1;
-/// After a crash, the states since the last write are unprotected only until the device's next one.
-constexpr Duration replay_window_interval = 60s;
 
 }  // namespace
 
@@ -19,7 +18,8 @@ ReplayWindowFile::ReplayWindowFile(const NodeConfig& config, StationLan& station
     : path_(config.data_directory / file_names::replay_windows),
       station_lan_(station_lan),
       // Nodes that start together and share a disk do not write together.
-      due_at_(monotonic + replay_window_interval - 1s * (config.node.index % 60)) {
+      due_at_(monotonic + FieldDaemonParameters::replay_window_interval -
+              1s * (config.node.index % 60)) {
   const auto* const link = std::get_if<UdpLink>(&config.station_lan.link);
   has_key_ = link != nullptr && !link->key.empty();
   try {
@@ -36,7 +36,7 @@ std::optional<Bytes> ReplayWindowFile::take_due_content(Duration monotonic, bool
     return std::nullopt;
   }
   is_writing_ = true;
-  due_at_ = monotonic + replay_window_interval;
+  due_at_ = monotonic + FieldDaemonParameters::replay_window_interval;
   return add_checksum(replay_window_format, station_lan_.encode_replay_windows());
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "admin/config/node_config.hpp"
+#include "config/node_config.hpp"
 #include "net/goose/station_lan.hpp"
 
 namespace ras {

@@ -1,7 +1,7 @@
 #include "field/daemon/stored_files.hpp"
 
-#include "admin/config/file_names.hpp"
 #include "base/files.hpp"
+#include "config/file_names.hpp"
 
 namespace ras {
 namespace {

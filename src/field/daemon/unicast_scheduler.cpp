@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "field/daemon/field_daemon_parameters.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
@@ -12,18 +13,12 @@ constexpr int site_link_count = 2 * plane_count;
 /// A link's quarters, as masks on its number. Its second is the first of the link that shares
 /// neither its detector nor its plane.
 constexpr std::array<std::size_t, site_link_count> quarter_masks = {0, 3, 1, 2};
-/// The link is kept between one and two times this far ahead, so that it never idles.
-constexpr Duration link_lead = 500us;
 /// On a fast link, the detector reads its inputs after this many copies.
 constexpr std::size_t max_batch_size = 32;
 constexpr std::size_t udp_and_ip_header_size = 28;
 
-/// One rank outweighs this much of a path's delay.
-constexpr Duration rank_step = 10ms;
 /// A late trip is better than none, and a late copy can still be in time for a later event.
 constexpr int late_rank_penalty = 5;
-/// Before the deadline, for the substation's link and its processing.
-constexpr Duration arrival_margin = 4ms;
 
 /// A copy's rank is the number of copies that the site sends to the node before it, plus this.
 enum Urgency : std::int8_t {
@@ -85,7 +80,8 @@ void UnicastScheduler::add_round(const UnicastRound& round, Planes planes, Unica
                                  std::span<const PathState> paths, Duration detected_at,
                                  Duration now) {
   const auto shared_notice = std::make_shared<const UnicastNotice>(std::move(notice));
-  const Duration latest_arrival = detected_at + timing::trip_deadline - arrival_margin;
+  const Duration latest_arrival =
+      detected_at + timing::trip_deadline - FieldDaemonParameters::arrival_margin;
   const Duration typical_delay = timing::get_settings().max_delay / 2;
   for (const auto& [urgency, nodes] : classify_nodes(config_, round)) {
     for (std::size_t index = 0; index < nodes.size(); ++index) {
@@ -101,14 +97,16 @@ void UnicastScheduler::add_round(const UnicastRound& round, Planes planes, Unica
         const auto step =
             std::ranges::find(quarter_masks, link_number ^ (index % site_link_count)) -
             quarter_masks.begin();
-        const Duration priority = (round.index * site_link_count + urgency + step) * rank_step;
+        const Duration priority =
+            (round.index * site_link_count + urgency + step) * FieldDaemonParameters::rank_step;
         const std::optional<Duration> delay = path.delays[plane];
-        links_[plane].queue.push({priority - delay.value_or(typical_delay),
-                                  copy_count_++,
-                                  latest_arrival - delay.value_or(0us),
-                                  priority + late_rank_penalty * rank_step - typical_delay,
-                                  now + timing::event_life,
-                                  {shared_notice, node, path.has_path_key}});
+        links_[plane].queue.push(
+            {priority - delay.value_or(typical_delay),
+             copy_count_++,
+             latest_arrival - delay.value_or(0us),
+             priority + late_rank_penalty * FieldDaemonParameters::rank_step - typical_delay,
+             now + timing::event_life,
+             {shared_notice, node, path.has_path_key}});
       }
     }
   }
@@ -117,12 +115,13 @@ void UnicastScheduler::add_round(const UnicastRound& round, Planes planes, Unica
 std::vector<UnicastScheduler::Copy> UnicastScheduler::take_batch(std::size_t plane, Duration now) {
   Link& link = links_[plane];
   std::vector<Copy> batch;
-  if (now < link.busy_until - link_lead) {
+  if (now < link.busy_until - FieldDaemonParameters::link_lead) {
     return batch;
   }
   using LinkTime = std::chrono::duration<double, std::micro>;
   LinkTime start = std::max(link.busy_until, now);
-  while (!link.queue.empty() && start < now + 2 * link_lead && batch.size() < max_batch_size) {
+  while (!link.queue.empty() && start < now + 2 * FieldDaemonParameters::link_lead &&
+         batch.size() < max_batch_size) {
     QueuedCopy next = link.queue.top();
     link.queue.pop();
     if (next.expires_at <= now) {
@@ -149,7 +148,7 @@ Duration UnicastScheduler::get_deadline() const {
   Duration deadline = Duration::max();
   for (const Link& link : links_) {
     if (!link.queue.empty()) {
-      deadline = std::min(deadline, link.busy_until - link_lead);
+      deadline = std::min(deadline, link.busy_until - FieldDaemonParameters::link_lead);
     }
   }
   return deadline;

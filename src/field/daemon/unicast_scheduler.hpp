@@ -14,7 +14,7 @@
 #include <memory>
 #include <queue>
 
-#include "admin/config/node_config.hpp"
+#include "config/node_config.hpp"
 #include "field/daemon/path_meter.hpp"
 
 namespace ras {

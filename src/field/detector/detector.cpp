@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "field/detector/detector_parameters.hpp"
 #include "scheme/protocol/lease.hpp"
 #include "scheme/protocol/loss_history.hpp"
 #include "scheme/protocol/timing.hpp"
@@ -11,9 +12,6 @@
 namespace ras {
 namespace {
 
-/// A replayed request is not answered.
-constexpr Duration request_life = 60s;
-constexpr Duration frequency_request_interval = 100ms;
 constexpr std::size_t max_unreported_count = 256;
 
 /// A mapping file can be shared with a site that watches other elements.
@@ -61,6 +59,7 @@ Detector::Detector(NodeId self, SchemeLayout layout, std::vector<MonitoredElemen
   for (ContingencyId id = 0; id < layout_.contingency_sites.size(); ++id) {
     losses_.set_supply(id, !layout_.remote_sites.contains(id));
   }
+  assign_write_slot(journal_.get_file_state());
   set_alarm(FieldAlarm::disk_failure, !journal_.load_file(journal, clocks.wall));
   for (const ConfirmationQueue::Item& item : confirmations_.get_items()) {
     losses_.get_numbering().add_covered_sequence(item.event->id.contingency,
@@ -193,7 +192,7 @@ bool Detector::process_message(const ReceivedMessage& received, TimePoint now) {
       return true;
     }
     answer_time_request(received.sender, *request, now);
-    if (request->sent_at < now - request_life) {
+    if (request->sent_at < now - DetectorParameters::time_request_life) {
       count_drop(DropCause::expired);
     } else {
       send_events_before_start(events_, received.sender, *request, now, actions_.messages);
@@ -312,6 +311,7 @@ std::optional<std::size_t> Detector::find_largest_entry_size() const {
 void Detector::process_timer(TimePoint now) {
   queue_detections(losses_.handle_timer({clock_.get_monotonic(now), now}));
   send_reports(now);
+  journal_.get_file_state().set_has_table(tables_.find_usable(now) != nullptr);
   journal_.handle_timer(now, actions_.writes);
   poll_field_nodes(now);
 }
@@ -355,7 +355,7 @@ void Detector::send_reports(TimePoint now) {
   set_alarm(FieldAlarm::signal_disagreement, losses_.has_disagreement(instant.monotonic));
   send_power_readings(instant);
   if (losses_.needs_frequency() && instant.monotonic >= frequency_due_at_) {
-    frequency_due_at_ = instant.monotonic + frequency_request_interval;
+    frequency_due_at_ = instant.monotonic + DetectorParameters::frequency_request_interval;
     send_heartbeat(now);
   }
 }

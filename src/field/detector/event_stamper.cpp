@@ -3,17 +3,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "field/detector/detector_parameters.hpp"
 #include "scheme/protocol/lease.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/entry.hpp"
 
 namespace ras {
-namespace {
-
-/// A relay's scan of 250 ms, and the time that the substations take to agree on an instant.
-constexpr Duration max_analogue_lag = 350ms;
-
-}  // namespace
+namespace {}  // namespace
 
 bool EventStamper::may_be_retired(const CachedTable& table, TimePoint started_at,
                                   TimePoint time) const {
@@ -70,7 +66,8 @@ EventRecord EventStamper::stamp(const Detection& detection, const TableStore& ta
   }
   // The table has predicted the supplies after its reclose, and the relays' values lag behind them.
   if (table->header.recloses_feeders && !event.remaining_kw &&
-      event.detected_at < table->header.activation_time + timing::breaker_time + max_analogue_lag) {
+      event.detected_at < table->header.activation_time + timing::breaker_time +
+                              DetectorParameters::max_analogue_lag) {
     event.power_kw.reset();
     event.witness_kw.reset();
   }

@@ -1,5 +1,7 @@
 #include "field/detector/input_history.hpp"
 
+#include "field/detector/detector_parameters.hpp"
+
 namespace ras {
 
 void InputHistory::add_reading(Level level, Duration received_at, Duration time_to_live) {
@@ -11,15 +13,17 @@ void InputHistory::add_reading(Level level, Duration received_at, Duration time_
   }
   level_ = level;
   // Many relays allow twice their next interval, which one lost frame exceeds while intervals grow.
-  expires_at_ = received_at + time_to_live + coincidence_window;
+  expires_at_ = received_at + time_to_live + DetectorParameters::coincidence_window;
 }
 
 bool InputHistory::was_high(Duration now) const {
-  return is_qualified(now) || (qualified_until_ && now - *qualified_until_ <= coincidence_window);
+  return is_qualified(now) ||
+         (qualified_until_ && now - *qualified_until_ <= DetectorParameters::coincidence_window);
 }
 
 bool InputHistory::was_briefly_high(Duration now) const {
-  return is_high(now) || (high_until_ && now - *high_until_ <= coincidence_window);
+  return is_high(now) ||
+         (high_until_ && now - *high_until_ <= DetectorParameters::coincidence_window);
 }
 
 bool InputHistory::is_qualified(Duration now) const {

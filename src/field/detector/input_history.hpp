@@ -6,10 +6,6 @@
 
 namespace ras {
 
-/// The inputs that indicate one loss arrive within this time of each other. With one analogue scan
-/// added it is below timing::loss_window, so that the reports of two sites are merged.
-inline constexpr Duration coincidence_window = 500ms;
-
 /// The recent past of one relay input. Times are kernel receive times on the monotonic clock.
 class InputHistory {
  public:

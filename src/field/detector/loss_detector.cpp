@@ -2,18 +2,11 @@
 
 #include <cmath>
 
+#include "field/detector/detector_parameters.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
 namespace {
-
-constexpr Duration supervision_interval = 500ms;
-constexpr Duration sample_interval = 900ms;
-/// A detector that had no gap knows an old loss's true date, and its report arrives in this time.
-/// Reports whose dates differ by over timing::loss_window would be two events.
-constexpr Duration old_loss_delay = 200ms;
-constexpr Duration disagreement_alarm_duration = 5s;
-constexpr Duration power_update_interval = 50ms;
 
 std::optional<ElementPower> to_element_power(const VotedLoss& loss) {
   if (!loss.power_mw) {
@@ -32,7 +25,8 @@ void replace_power(std::optional<ElementPower> power, VotedLoss& loss) {
 
 LossDetector::LossDetector(std::span<const MonitoredElement> elements,
                            std::size_t contingency_count, Duration started_at)
-    : numbering_(contingency_count), supervision_deadline_(started_at + supervision_interval) {
+    : numbering_(contingency_count),
+      supervision_deadline_(started_at + DetectorParameters::supervision_interval) {
   for (const MonitoredElement& element : elements) {
     const RelayVoter voter(element, started_at);
     elements_.emplace(element.settings.contingency,
@@ -85,7 +79,7 @@ std::span<const Detection> LossDetector::handle_timer(Instant now) {
     }
   }
   if (now.monotonic >= supervision_deadline_) {
-    supervision_deadline_ = now.monotonic + supervision_interval;
+    supervision_deadline_ = now.monotonic + DetectorParameters::supervision_interval;
     for (auto& [contingency, element] : elements_) {
       supervise_element(element, now.monotonic);
     }
@@ -114,7 +108,8 @@ void LossDetector::update_own_power(Element& element, Instant now) {
   }
   element.comparison.set_own_power(power, now.monotonic);
   if (power && !element.comparison.are_agreeing(power->pre_fault_mw, *present_mw)) {
-    power_deadline_ = std::min(power_deadline_, now.monotonic + power_update_interval);
+    power_deadline_ =
+        std::min(power_deadline_, now.monotonic + DetectorParameters::power_update_interval);
   }
 }
 
@@ -137,7 +132,7 @@ void LossDetector::set_table_power(ContingencyId contingency, std::optional<doub
 }
 
 Duration LossDetector::get_send_interval(Duration now) const {
-  Duration interval = PowerComparison::max_send_interval;
+  Duration interval = DetectorParameters::max_send_interval;
   for (const auto& [contingency, element] : elements_) {
     interval = std::min(interval, element.comparison.get_send_interval(now));
   }
@@ -215,7 +210,7 @@ void LossDetector::report_loss(Element& element, VotedLoss loss, Instant now,
   // Under-frequency stages may have shed for an old loss. With its true date it trips nothing,
   // and the make-up adds what is missing.
   if (age > timing::loss_window) {
-    element.old_loss = {now.monotonic + old_loss_delay, now.monotonic - max_age,
+    element.old_loss = {now.monotonic + DetectorParameters::old_loss_delay, now.monotonic - max_age,
                         now.monotonic - age, to_kilowatts(loss.power_mw)};
     vote_deadline_ = std::min(vote_deadline_, element.old_loss->report_at);
   } else if (const auto sequence = numbering_.choose_sequence(
@@ -299,7 +294,7 @@ void LossDetector::supervise_element(Element& element, Duration now) {
   element.status.power_standing = element.comparison.get_standing();
   for (const RelayFaultMask faults : element.status.faults) {
     if ((faults & contradictions) != 0) {
-      disagreement_until_ = now + disagreement_alarm_duration;
+      disagreement_until_ = now + DetectorParameters::disagreement_alarm_duration;
     }
   }
 }
@@ -326,7 +321,7 @@ std::vector<PointSample> LossDetector::take_samples(Instant now) {
     if (now.monotonic < element.sample_due_at || !element.is_in_service) {
       continue;
     }
-    element.sample_due_at = now.monotonic + sample_interval;
+    element.sample_due_at = now.monotonic + DetectorParameters::sample_interval;
     const RelayView view = element.voter.get_view(now.monotonic);
     // The controllers keep one value for the element, which the partner then provides.
     const auto& power = element.comparison.get_own_power();

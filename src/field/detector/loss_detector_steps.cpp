@@ -1,15 +1,11 @@
 // The part of LossDetector that reports a supply's run-down and return. See SupplySteps.
 
+#include "field/detector/detector_parameters.hpp"
 #include "field/detector/loss_detector.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
-namespace {
-
-/// Without steps, what remains this long after a whole loss was reported can be lost again.
-constexpr Duration run_down_settling_time = 2500ms;
-
-}  // namespace
+namespace {}  // namespace
 
 void LossDetector::follow_supply(Element& element, Instant now) {
   auto output = element.is_supply ? element.voter.find_output(now.monotonic) : std::nullopt;
@@ -46,7 +42,7 @@ void LossDetector::report_step(Element& element, SupplyStep step, Instant now) {
   if (!has_steps_ && !step.is_rise()) {
     step.to_mw.reset();
   } else if (!has_steps_ && element.lost_at &&
-             now.monotonic - *element.lost_at <= run_down_settling_time) {
+             now.monotonic - *element.lost_at <= DetectorParameters::run_down_settling_time) {
     return;
   }
   element.steps->add_step(step, now.monotonic);

@@ -1,5 +1,6 @@
 #include "field/detector/partner_link.hpp"
 
+#include "field/detector/detector_parameters.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
@@ -37,7 +38,7 @@ std::optional<DropCause> PartnerLink::handle_readings(NodeId sender, const Power
 
 void PartnerLink::handle_timer(bool may_send, Instant now, std::vector<OutgoingMessage>& messages) {
   const bool is_partner_heard = partner_heard_at_ && now.monotonic - *partner_heard_at_ <=
-                                                         2 * PowerComparison::max_send_interval;
+                                                         2 * DetectorParameters::max_send_interval;
   if (!may_send && !partner_heard_at_) {
     due_at_ = Duration::max();
     return;

@@ -1,30 +1,21 @@
 #include "field/detector/power_comparison.hpp"
 
+#include "field/detector/detector_parameters.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
 namespace {
 
-/// One reading can be lost within it.
-constexpr Duration reading_life = 2500ms;
-/// While the two values differ, both detectors repeat them at this interval.
-constexpr Duration disagreement_send_interval = 150ms;
-constexpr Duration change_send_interval = 20ms;
-/// A change shows in the meter's value, at the detector, and in the would-be report by then.
-constexpr Duration meter_settling_time = 1500ms;
 /// Near 0 MW, every scale gives the same value.
 constexpr double min_verified_pickups = 4;
 
 /// One change can be a fault of the side that changed, and the scans of three relays are one
 /// change.
 constexpr int min_live_change_count = 2;
-constexpr Duration min_change_interval = 600ms;
-/// A live value shows the same change by then, whichever its sign.
-constexpr Duration max_answer_delay = 1s;
 
 /// A reading that arrives this long after a change was sent after the partner had seen it.
 Duration get_partner_lag() {
-  return timing::round_trip + 2 * change_send_interval;
+  return timing::round_trip + 2 * DetectorParameters::change_send_interval;
 }
 
 bool is_nearer(double power_mw, double other_mw, double reference_mw) {
@@ -42,14 +33,15 @@ bool PowerComparison::matches_meter(double power_mw, double meter_mw) const {
 }
 
 void PowerComparison::Changes::add_change(Duration now) {
-  if (count == 0 || (count < min_live_change_count && now - counted_at >= min_change_interval)) {
+  if (count == 0 || (count < min_live_change_count &&
+                     now - counted_at >= DetectorParameters::min_change_interval)) {
     ++count;
     counted_at = now;
   }
 }
 
 bool PowerComparison::Changes::are_unanswered(Duration now) const {
-  return count == min_live_change_count && now - counted_at >= max_answer_delay;
+  return count == min_live_change_count && now - counted_at >= DetectorParameters::max_answer_delay;
 }
 
 void PowerComparison::set_own_power(std::optional<ElementPower> power, Duration now) {
@@ -109,7 +101,8 @@ void PowerComparison::add_partner_reading(const PowerReading& reading, Duration 
 void PowerComparison::add_meter_reading(double power_mw, Duration now) {
   meter_mw_ = power_mw;
   meter_received_at_ = now;
-  is_meter_settled_ = own_ && now - moved_at_ >= timing::scale_to_telemetry(meter_settling_time);
+  is_meter_settled_ = own_ && now - moved_at_ >= timing::scale_to_telemetry(
+                                                     DetectorParameters::meter_settling_time);
   if (!is_meter_settled_) {
     return;
   }
@@ -125,18 +118,19 @@ void PowerComparison::add_meter_reading(double power_mw, Duration now) {
 }
 
 const PowerComparison::Partner* PowerComparison::find_partner(Duration now) const {
-  if (!partner_ || now - partner_->received_at > reading_life) {
+  if (!partner_ || now - partner_->received_at > DetectorParameters::reading_life) {
     return nullptr;
   }
   // A partner that is running answers a value that differs from its own.
-  const bool is_overdue = own_ && !are_agreeing(own_->pre_fault_mw, partner_->power.pre_fault_mw) &&
-                          now - std::max(partner_->received_at, moved_at_) >
-                              get_partner_lag() + 2 * disagreement_send_interval;
+  const bool is_overdue =
+      own_ && !are_agreeing(own_->pre_fault_mw, partner_->power.pre_fault_mw) &&
+      now - std::max(partner_->received_at, moved_at_) >
+          get_partner_lag() + 2 * DetectorParameters::disagreement_send_interval;
   return is_overdue ? nullptr : &*partner_;
 }
 
 std::optional<double> PowerComparison::find_meter_mw(Duration now) const {
-  return now - meter_received_at_ <= reading_life ? meter_mw_ : std::nullopt;
+  return now - meter_received_at_ <= DetectorParameters::reading_life ? meter_mw_ : std::nullopt;
 }
 
 std::optional<bool> PowerComparison::find_frozen_side(Duration now) const {
@@ -222,15 +216,17 @@ bool PowerComparison::is_metered_idle(Duration now) const {
 
 Duration PowerComparison::get_send_interval(Duration now) const {
   if (!own_) {
-    return max_send_interval;
+    return DetectorParameters::max_send_interval;
   }
   if (!sent_ || sent_->standing != standing_ ||
       !are_agreeing(sent_->pre_fault_mw, own_->pre_fault_mw)) {
-    return change_send_interval;
+    return DetectorParameters::change_send_interval;
   }
-  const bool is_disagreeing = partner_ && now - partner_->received_at <= reading_life &&
+  const bool is_disagreeing = partner_ &&
+                              now - partner_->received_at <= DetectorParameters::reading_life &&
                               !are_agreeing(own_->pre_fault_mw, partner_->power.pre_fault_mw);
-  return is_disagreeing ? disagreement_send_interval : max_send_interval;
+  return is_disagreeing ? DetectorParameters::disagreement_send_interval
+                        : DetectorParameters::max_send_interval;
 }
 
 std::optional<PowerReading> PowerComparison::take_reading(ContingencyId contingency) {

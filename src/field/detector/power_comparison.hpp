@@ -42,9 +42,6 @@ struct PowerChoice {
 /// Compares the sources of one element's power. Times are monotonic. No call allocates.
 class PowerComparison {
  public:
-  /// The longest time between two readings to the partner.
-  static constexpr Duration max_send_interval = 1s;
-
   explicit PowerComparison(double pickup_mw) : pickup_mw_(pickup_mw) {}
 
   /// power is absent while the element is out of service, or the relays give no value.

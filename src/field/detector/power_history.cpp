@@ -2,11 +2,13 @@
 
 #include <algorithm>
 
+#include "field/detector/detector_parameters.hpp"
+
 namespace ras {
 
 void PowerHistory::add_value(double power_mw, Duration received_at) {
-  constexpr Duration min_interval = 100ms;
-  if (received_at >= replaced_values_.back().replaced_at + min_interval) {
+  if (received_at >=
+      replaced_values_.back().replaced_at + DetectorParameters::min_history_interval) {
     std::shift_left(replaced_values_.begin(), replaced_values_.end(), 1);
     replaced_values_.back() = {received_at, latest_mw_};
   }

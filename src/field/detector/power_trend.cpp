@@ -3,14 +3,10 @@
 #include <algorithm>
 
 #include "base/time_units.hpp"
+#include "field/detector/detector_parameters.hpp"
 
 namespace ras {
-namespace {
-
-/// Over a shorter interval, noise and the LAN's jitter dominate the slope.
-constexpr Duration min_slope_interval = 100ms;
-
-}  // namespace
+namespace {}  // namespace
 
 void PowerTrend::restart_trend(double power_mw, Duration time) {
   scans_.fill({power_mw, time});
@@ -18,7 +14,7 @@ void PowerTrend::restart_trend(double power_mw, Duration time) {
 
 void PowerTrend::add_value(double power_mw, Duration received_at) {
   if (power_mw != scans_.back().power_mw &&
-      received_at - scans_.back().received_at >= min_slope_interval) {
+      received_at - scans_.back().received_at >= DetectorParameters::min_slope_interval) {
     scans_ = {scans_[1], scans_[2], {power_mw, received_at}};
   }
 }
@@ -27,7 +23,7 @@ double PowerTrend::compute_fall_rate(Duration now) const {
   const auto& [first, second, third] = scans_;
   const Duration interval = third.received_at - second.received_at;
   if (first.power_mw <= second.power_mw || second.power_mw <= third.power_mw ||
-      now - third.received_at > 2 * interval + min_slope_interval) {
+      now - third.received_at > 2 * interval + DetectorParameters::min_slope_interval) {
     return 0;
   }
   const double earlier_rate =

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "field/detector/detector_parameters.hpp"
 #include "field/detector/relay_limits.hpp"
 
 namespace ras {
@@ -103,7 +104,7 @@ void RelayChannel::add_value(std::optional<double> power_mw, Duration received_a
                              Duration time_to_live) {
   const double previous_mw = power_.get_latest_mw();
   if (power_mw && std::abs(*power_mw - previous_mw) > min_step_share * std::abs(previous_mw)) {
-    changing_until_ = received_at + coincidence_window;
+    changing_until_ = received_at + DetectorParameters::coincidence_window;
   }
   // The first message after a gap comes at any time between two scans.
   if (power_mw && *power_mw != previous_mw && histories_[value].is_valid(received_at)) {
@@ -198,7 +199,9 @@ Vote RelayChannel::get_vote(Duration now) const {
     if (!histories_[operation_count].is_valid(now)) {
       return has_power_input() ? Vote::unconfirmed : Vote::confirmed;
     }
-    return counted_at_ && now - *counted_at_ <= coincidence_window ? Vote::confirmed : Vote::none;
+    return counted_at_ && now - *counted_at_ <= DetectorParameters::coincidence_window
+               ? Vote::confirmed
+               : Vote::none;
   }
   return get_power_loss_vote(now);
 }
@@ -262,13 +265,12 @@ bool RelayChannel::has_power_vanished(Duration now) const {
 }
 
 Duration RelayChannel::get_power_loss_delay(Duration now) const {
-  constexpr Duration max_scan_jitter = 50ms;
   const Duration delay = settings_.power_loss_delay.value_or(Duration{});
   // A scan that repeats the value sends nothing, so only the time shows that it has taken place.
   return histories_[power_element].is_valid(now)
              ? delay
-             : std::max(delay,
-                        std::min(get_max_scan_interval(), max_scan_interval) + max_scan_jitter);
+             : std::max(delay, std::min(get_max_scan_interval(), max_scan_interval) +
+                                   DetectorParameters::max_scan_jitter);
 }
 
 void RelayChannel::update_power_drop(Duration now) {
@@ -365,9 +367,9 @@ bool RelayChannel::is_usable(RelayInput input, Duration now) const {
   if (!history.has_reading()) {
     return is_mapped_[input] && now < started_at_ + first_reading_timeout;
   }
-  const bool is_stuck_in_transit = input == position &&
-                                   history.get_level(now) == Level::intermediate &&
-                                   now - history.get_change_time() > coincidence_window;
+  const bool is_stuck_in_transit =
+      input == position && history.get_level(now) == Level::intermediate &&
+      now - history.get_change_time() > DetectorParameters::coincidence_window;
   return history.is_valid(now) && !is_stuck_in_transit;
 }
 

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/time_units.hpp"
+#include "field/detector/detector_parameters.hpp"
 #include "field/detector/relay_channel.hpp"
 #include "field/detector/relay_limits.hpp"
 #include "scheme/protocol/timing.hpp"
@@ -18,13 +19,14 @@ Duration RelayChannel::get_settled_time(Duration now) const {
        {RelayInput::position, RelayInput::power_element, RelayInput::loss_signal}) {
     const InputHistory& history = histories_[input];
     // Just after a start, the high level before the drop can be unqualified or unseen.
-    if (history.is_low(now) && now - history.get_change_time() <= coincidence_window) {
+    if (history.is_low(now) &&
+        now - history.get_change_time() <= DetectorParameters::coincidence_window) {
       began_at = std::min(began_at, history.get_change_time());
     }
   }
-  return began_at != Duration::max()
-             ? began_at - power_decay_time
-             : histories_[RelayInput::value].get_change_time() - coincidence_window;
+  return began_at != Duration::max() ? began_at - power_decay_time
+                                     : histories_[RelayInput::value].get_change_time() -
+                                           DetectorParameters::coincidence_window;
 }
 
 std::optional<double> RelayChannel::find_power_before_mw(Duration now) const {
@@ -131,7 +133,7 @@ std::optional<SupplyOutput> RelayChannel::find_output(Duration now) const {
                              !histories_[RelayInput::position].is_low(now);
   return SupplyOutput{
       present_mw,
-      present_mw - trend_.compute_fall_rate(now) * to_seconds(SupplySteps::forecast_horizon),
+      present_mw - trend_.compute_fall_rate(now) * to_seconds(DetectorParameters::forecast_horizon),
       is_delivering ? compute_sustained_mw(now) : 0,
       has_run_down(now) ? std::optional(signalled_mw_) : std::nullopt,
       histories_[RelayInput::power_element].is_high(now) && !is_switched_off(now),

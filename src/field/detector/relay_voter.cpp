@@ -2,11 +2,11 @@
 
 #include <cmath>
 
+#include "field/detector/detector_parameters.hpp"
+
 namespace ras {
 namespace {
 
-/// Longer than the inputs of healthy relays differ after a change.
-constexpr Duration fault_persistence = 1s;
 /// Two analogue values agree within this share of the larger, plus the pickup.
 constexpr double max_relative_deviation = 0.05;
 /// The same for the values before a loss, of which one can be a scan older.
@@ -92,7 +92,7 @@ std::optional<VotedLoss> RelayVoter::find_loss(Duration now,
   bool has_current_vote = false;
   bool is_confirmed = false;
   bool is_inferred = true;
-  Duration age = coincidence_window;
+  Duration age = DetectorParameters::coincidence_window;
   Duration max_age = Duration::max();
   Duration outage_age{};
   Duration drop_age = Duration::max();
@@ -250,7 +250,8 @@ void RelayVoter::supervise_relay(Relay& relay, Duration now) {
     std::optional<Duration>& since = relay.faulty_since.at(index);
     since = (conditions & fault) != 0 ? std::optional(since.value_or(now)) : std::nullopt;
     // The time-to-live is the persistence of a silence.
-    if (since && (now - *since >= fault_persistence || fault == to_mask(RelayFault::silent))) {
+    if (since && (now - *since >= DetectorParameters::fault_persistence ||
+                  fault == to_mask(RelayFault::silent))) {
       relay.faults |= fault;
     }
   }

@@ -1,14 +1,13 @@
 #include "field/detector/report_journal.hpp"
 
 #include "base/codec.hpp"
+#include "field/detector/detector_parameters.hpp"
 #include "scheme/protocol/digest.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
 namespace {
 
-/// The copies of a notice that can meet the trip deadline have been sent by then.
-constexpr Duration report_write_delay = 20ms;
 constexpr std::uint8_t report_journal_format_version = 1;
 
 struct StoredReports {
@@ -41,11 +40,11 @@ bool ReportJournal::load_file(ByteView stored, TimePoint now) {
 
 void ReportJournal::review_queue(TimePoint now) {
   if (confirmations_.get_revision() != written_revision_) {
-    file_.mark_changed(now + report_write_delay);
+    file_.mark_changed(now + DetectorParameters::report_write_delay);
   }
   // Every detector writes this at once, so it waits until the trips are over.
   if (default_stamper_.take_change()) {
-    file_.mark_changed(now + timing::trip_deadline);
+    file_.mark_common_change(now + timing::trip_deadline);
   }
 }
 

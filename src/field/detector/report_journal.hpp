@@ -3,7 +3,7 @@
 #include "field/confirmation_queue.hpp"
 #include "field/detector/default_stamper.hpp"
 #include "field/field_actions.hpp"
-#include "field/substation/file_state.hpp"
+#include "field/file_state.hpp"
 
 namespace ras {
 

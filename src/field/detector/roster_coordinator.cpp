@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/codec.hpp"
+#include "field/detector/detector_parameters.hpp"
 #include "scheme/protocol/digest.hpp"
 #include "scheme/table/local_default.hpp"
 
@@ -12,10 +13,6 @@ namespace {
 
 /// Polls take about half of a link of 10 Mbit/s, and one batch delays an event by its signatures.
 constexpr std::uint32_t poll_batch_size = 8;
-constexpr Duration poll_batch_interval = 4ms;
-constexpr Duration min_round_period = 2s;
-/// For a node that is slow to reply, in addition to the round trip.
-constexpr Duration reply_margin = 150ms;
 /// One lost poll must not look like a split.
 constexpr std::uint32_t min_round_count = 2;
 constexpr std::uint32_t max_unanswered_round_count = 3;
@@ -55,12 +52,12 @@ bool is_share_unchanged(const std::pair<const NodeId, RosterShare>& earlier,
 }  // namespace
 
 Duration RosterCoordinator::compute_round_time() const {
-  return poll_batch_interval * (count_nodes() / poll_batch_size) + timing::round_trip +
-         reply_margin;
+  return DetectorParameters::poll_batch_interval * (count_nodes() / poll_batch_size) +
+         timing::round_trip + DetectorParameters::reply_margin;
 }
 
 Duration RosterCoordinator::compute_round_period() const {
-  return std::max(min_round_period, 2 * compute_round_time());
+  return std::max(DetectorParameters::min_round_period, 2 * compute_round_time());
 }
 
 void RosterCoordinator::add_reply(NodeId sender, const RosterReply& reply, TimePoint now) {
@@ -101,7 +98,8 @@ void RosterCoordinator::handle_timer(TimePoint now, TimePoint latest_loss_at,
     }
   }
   state_.due_at =
-      now + (end < count_nodes() ? poll_batch_interval : timing::round_trip + reply_margin);
+      now + (end < count_nodes() ? DetectorParameters::poll_batch_interval
+                                 : timing::round_trip + DetectorParameters::reply_margin);
 }
 
 void RosterCoordinator::finish_round(TimePoint now, TimePoint latest_loss_at) {

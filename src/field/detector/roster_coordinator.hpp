@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "admin/config/node_config.hpp"
+#include "config/node_config.hpp"
 #include "scheme/protocol/routing.hpp"
 
 namespace ras {

@@ -4,14 +4,13 @@
 #include <bit>
 #include <utility>
 
+#include "field/detector/detector_parameters.hpp"
 #include "scheme/protocol/balance_step.hpp"
 #include "scheme/table/entry.hpp"
 
 namespace ras {
 namespace {
 
-/// A detector makes a round trip to each controller every second.
-constexpr Duration quorum_timeout = 2500ms;
 /// In periods of a round: how long a poll vouches for its coordinator, and for its roster.
 constexpr int coordinator_period_count = 2;
 constexpr int roster_period_count = 4;
@@ -56,7 +55,7 @@ RosterTracker::RosterTracker(NodeId self, const SchemeLayout& layout, TimePoint 
 
 void RosterTracker::restart(TimePoint now) {
   std::ranges::fill(round_trips_at_, now);
-  quorum_lost_at_ = now + timing::scale_to_network(quorum_timeout);
+  quorum_lost_at_ = now + timing::scale_to_network(DetectorParameters::quorum_timeout);
   deferred_until_ = {};
   polled_at_.clear();
   is_polling_ = false;
@@ -70,7 +69,8 @@ void RosterTracker::add_round_trip(std::uint32_t controller, TimePoint now) {
   round_trips_at_[controller] = now;
   std::vector<TimePoint> times = round_trips_at_;
   std::ranges::sort(times, std::greater{});
-  quorum_lost_at_ = times[times.size() / 2] + timing::scale_to_network(quorum_timeout);
+  quorum_lost_at_ =
+      times[times.size() / 2] + timing::scale_to_network(DetectorParameters::quorum_timeout);
 }
 
 void RosterTracker::handle_poll(NodeId sender, const RosterPoll& poll, TimePoint now,

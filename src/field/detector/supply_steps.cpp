@@ -2,29 +2,16 @@
 
 #include <algorithm>
 
+#include "field/detector/detector_parameters.hpp"
 #include "field/detector/input_history.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
 namespace {
 
-/// Receivers merge two reports of one kind within the loss window. The margin covers the difference
-/// between two detectors' times for one step.
-constexpr Duration min_step_interval = timing::loss_window + 100ms;
-constexpr Duration poll_interval = 100ms;
 /// Of the output before the first step. A rise needs more, so that noise causes no alternation.
 constexpr double min_fall_share = 0.05;
 constexpr double min_rise_share = 0.1;
-/// After a pulsed loss signal, a fall belongs to the run-down for this long after its last step.
-constexpr Duration max_unsignalled_pause = 3500ms;
-/// An automatic restart comes within this time. A later one is an operator's, who also dispatches.
-constexpr Duration max_step_pause = 10s;
-/// A surplus of the size of the headroom moves the frequency measurably within this time.
-constexpr Duration surplus_watch_time = 1s;
-/// With no frequency, a surplus is assumed for this long. The over-frequency reclose then ends it.
-constexpr Duration max_unmeasured_surplus_time = 2s;
-/// A tripped unit can draw reverse power for this long before its breaker opens.
-constexpr Duration max_vote_delay = 60s;
 
 }  // namespace
 
@@ -41,14 +28,14 @@ std::optional<SupplyStep> SupplySteps::find_step(const SupplyOutput& output, Dur
     surplus_watch_.emplace(now);
   }
   current_seen_at_ = rise || output.has_current ? now : current_seen_at_;
-  if (now - current_seen_at_ > coincidence_window) {
+  if (now - current_seen_at_ > DetectorParameters::coincidence_window) {
     surplus_watch_.reset();
   }
   if (!rise || surplus_watch_->has_rise()) {
     return rise;
   }
-  if (now - *risen_at_ <
-      (is_return_absorbed() ? surplus_watch_time : max_unmeasured_surplus_time)) {
+  if (now - *risen_at_ < (is_return_absorbed() ? DetectorParameters::surplus_watch_time
+                                               : DetectorParameters::max_unmeasured_surplus_time)) {
     return std::nullopt;
   }
   add_step(*rise, now);
@@ -62,8 +49,9 @@ void SupplySteps::add_frequency(double deviation_pu, Duration measured_at) {
 }
 
 std::optional<SupplyStep> SupplySteps::find_fall(const SupplyOutput& output, Duration now) const {
-  const bool is_running_down = output.signalled_mw || !stepped_at_ ||
-                               (is_falling_ && now - *stepped_at_ <= max_unsignalled_pause);
+  const bool is_running_down =
+      output.signalled_mw || !stepped_at_ ||
+      (is_falling_ && now - *stepped_at_ <= DetectorParameters::max_unsignalled_pause);
   if (!is_running_down || level_mw_ == 0) {
     return std::nullopt;
   }
@@ -72,7 +60,7 @@ std::optional<SupplyStep> SupplySteps::find_fall(const SupplyOutput& output, Dur
     return SupplyStep{level_mw_};
   }
   if (output.forecast_mw > level_mw_ - std::max(min_fall_share * start_mw_, pickup_mw_) ||
-      (stepped_at_ && now - *stepped_at_ < min_step_interval)) {
+      (stepped_at_ && now - *stepped_at_ < DetectorParameters::min_step_interval)) {
     return std::nullopt;
   }
   return SupplyStep{level_mw_, output.forecast_mw};
@@ -83,7 +71,8 @@ std::optional<SupplyStep> SupplySteps::find_rise(const SupplyOutput& output, Dur
   const double risen_mw = std::min({output.sustained_mw, output.forecast_mw, start_mw_});
   // One step for the whole of a fast return leaves no table that covers only a part of it.
   const bool is_steady = output.sustained_mw >= (1 - min_rise_share) * output.present_mw;
-  if (!is_measured_ || !is_steady || !stepped_at_ || now - *stepped_at_ < min_step_interval ||
+  if (!is_measured_ || !is_steady || !stepped_at_ ||
+      now - *stepped_at_ < DetectorParameters::min_step_interval ||
       risen_mw < level_mw_ + std::max(min_rise_share * start_mw_, pickup_mw_)) {
     return std::nullopt;
   }
@@ -117,11 +106,13 @@ bool SupplySteps::has_ended(const std::optional<SupplyOutput>& output, Duration 
     return true;
   }
   const bool may_still_vote = awaits_vote() && (!output || output->sustained_mw < pickup_mw_);
-  return now - get_step_time() > (may_still_vote ? max_vote_delay : max_step_pause);
+  return now - get_step_time() >
+         (may_still_vote ? DetectorParameters::max_vote_delay : DetectorParameters::max_step_pause);
 }
 
 Duration SupplySteps::get_deadline(Duration now) const {
-  return now + poll_interval - (now - std::min(now, stepped_at_.value_or(now))) % poll_interval;
+  return now + DetectorParameters::step_poll_interval -
+         (now - std::min(now, stepped_at_.value_or(now))) % DetectorParameters::step_poll_interval;
 }
 
 }  // namespace ras

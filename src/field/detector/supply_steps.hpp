@@ -16,7 +16,7 @@ namespace ras {
 /// What the relays say of a supply now, in MW.
 struct SupplyOutput {
   double present_mw = 0;
-  /// Where the present fall leads within SupplySteps::forecast_horizon.
+  /// Where the present fall leads within DetectorParameters::forecast_horizon.
   double forecast_mw = 0;
   /// What has flowed for longer than a fault's current, behind a closed breaker.
   double sustained_mw = 0;
@@ -39,9 +39,6 @@ struct SupplyStep {
 /// One series of steps: a run-down, or a loss and its return. Times are monotonic.
 class SupplySteps {
  public:
-  /// A step covers the fall until the next one can be reported.
-  static constexpr Duration forecast_horizon = 1s;
-
   /// start_mw is the output before the first step. is_measured is false if only another detector's
   /// report shows the fall.
   SupplySteps(double start_mw, double pickup_mw, bool is_measured)

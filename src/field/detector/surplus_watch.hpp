@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "base/time.hpp"
+#include "field/detector/detector_parameters.hpp"
 
 namespace ras {
 
@@ -31,8 +32,8 @@ class SurplusWatch {
   bool has_rise() const { return has_rise_; }
   /// Whether two scans show that it has been neither.
   bool is_absorbed() const {
-    constexpr Duration min_span = 150ms;
-    return !has_rise_ && last_at_ > first_at_ && last_at_ - first_at_ >= min_span;
+    return !has_rise_ && last_at_ > first_at_ &&
+           last_at_ - first_at_ >= DetectorParameters::min_surplus_span;
   }
 
  private:

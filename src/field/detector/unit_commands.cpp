@@ -1,15 +1,12 @@
 #include "field/detector/unit_commands.hpp"
 
+#include "field/detector/detector_parameters.hpp"
 #include "scheme/protocol/balance_step.hpp"
 #include "scheme/protocol/episode_balance.hpp"
 #include "scheme/table/unit_rule.hpp"
 
 namespace ras {
 namespace {
-
-/// From the end of a command until the slowest unit has opened, and a radial line's detector has
-/// measured that.
-constexpr Duration max_report_delay = 1s;
 
 /// Whether the entry of the prefix has tripped every generator of the contingency.
 bool is_tripped_by(const CommonSection& common, const EventPrefix& prefix, ContingencyId id) {
@@ -32,7 +29,7 @@ void UnitCommands::add_order(const BreakerOrder& order, TimePoint now) {
   }
   for (const ContingencyId id : order.commanded_losses->contingencies) {
     ordered_losses_[id] = {order.commanded_losses->event, order.issued_at,
-                           order.expires_at + max_report_delay};
+                           order.expires_at + DetectorParameters::max_report_delay};
   }
 }
 
@@ -43,8 +40,8 @@ std::optional<EventId> UnitCommands::find_cause(const EventRecord& report, const
   }
   const ContingencyId id = report.id.contingency;
   const TimePoint detected_at = report.detected_at;
-  for (const EventRecord& earlier :
-       events.find_events_since(detected_at - timing::event_life - max_report_delay)) {
+  for (const EventRecord& earlier : events.find_events_since(
+           detected_at - timing::event_life - DetectorParameters::max_report_delay)) {
     if (earlier.detected_at >= detected_at) {
       break;
     }

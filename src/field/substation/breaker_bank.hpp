@@ -3,21 +3,17 @@
 #include <array>
 #include <utility>
 
-#include "admin/config/node_config.hpp"
+#include "config/node_config.hpp"
 #include "field/substation/opening_tracker.hpp"
+#include "field/substation/output_gate.hpp"
+#include "field/substation/pending_trips.hpp"
 
 namespace ras {
 
-/// A trip command with the event that it names.
-struct CommandedTrip {
-  TripRecord record;
-  std::optional<EventRecord> event;
-};
-
 /// A substation's feeder breakers: their positions, their commands, and the outcome of each trip.
 ///
-/// Commands to one breaker can overlap, and its position does not show which one moved it. So every
-/// trip command that can have opened it gets the outcome `tripped`, whatever was commanded since.
+/// A blocked trip stands in for a command until discard_blocked_trips, so that it is not repeated
+/// and a further shed selects other feeders. It never counts as an opening or as a failure.
 class BreakerBank {
  public:
   explicit BreakerBank(std::span<const FeederConfig> feeders);
@@ -31,7 +27,7 @@ class BreakerBank {
   /// Call before the sample that follows a lost GOOSE state. Other points are ignored.
   void observe_missed_state(PointId point);
   float get_load_mw(FeederId feeder) const { return get_breaker(feeder).load_mw; }
-  EarlierPosition get_position(FeederId feeder) const;
+  EarlierPosition get_position(FeederId feeder) const { return get_breaker(feeder).get_position(); }
   /// The load that a trip would shed, ignoring a recent dip: 0 if the breaker is open or about to
   /// open, and nullopt if it has no valid measurement.
   std::optional<float> get_sheddable_mw(FeederId feeder) const;
@@ -81,13 +77,16 @@ class BreakerBank {
   }
 
   /// Appends a command, unless the breaker is known to be open. One of unknown position is
-  /// commanded: a needless command is harmless, and a missed one is not. If is_provisional, its
-  /// outcome waits for confirm_version, for at most timing::trip_deadline.
+  /// commanded: a needless command is harmless, and a missed one is not. is_provisional is as
+  /// for PendingTrips::add_command.
   void trip(const BreakerCommand& command, const std::optional<EventRecord>& event, TimePoint now,
-            std::vector<BreakerCommand>& commands, bool is_provisional = false);
+            OutputGate& outputs, bool is_provisional = false);
   /// Gives the feeder's provisional trip, if it has one, the version that has won.
   void confirm_version(FeederId feeder, Version version, TimePoint now);
-  void close(FeederId feeder, TimePoint now, std::vector<BreakerCommand>& commands);
+  void close(FeederId feeder, TimePoint now, OutputGate& outputs);
+
+  /// Forgets the blocked trips from before the time.
+  void discard_blocked_trips(TimePoint before);
 
   /// Returns the trips whose outcome has become known or has changed.
   std::vector<CommandedTrip> take_outcomes(TimePoint now);
@@ -98,23 +97,6 @@ class BreakerBank {
   void shift_pending_trips(Duration step);
 
  private:
-  /// A trip command that has not been reported as tripped.
-  struct PendingTrip {
-    CommandedTrip trip;
-    TimePoint expires_at{};
-    TimePoint check_at{};
-    /// The breaker has opened since the command. It may have closed again.
-    bool has_opened = false;
-    /// While false, an open position is no result of the command.
-    bool was_closed = true;
-    /// An earlier close command can still close the breaker until this time.
-    TimePoint closes_by{};
-    /// An earlier run gave the command. A closed breaker may have failed, or been closed by hand.
-    bool is_restored = false;
-    /// Until then the record's version can change.
-    TimePoint provisional_until{};
-  };
-
   struct Breaker {
     bool is_position_valid = false;
     bool is_closed = true;
@@ -140,15 +122,13 @@ class BreakerBank {
     /// When a stage that has picked up will trip it.
     std::optional<TimePoint> pickup_due_at;
     OpeningTracker opening;
-    /// Oldest first.
-    std::vector<PendingTrip> pending_trips;
+    PendingTrips pending_trips;
+
+    EarlierPosition get_position() const;
   };
 
   static void update_load(Breaker& breaker, float load_mw, TimePoint now);
   static void discard_failed_trips(Breaker& breaker, TimePoint now);
-  /// Returns the outcome if it is known, and schedules the next check.
-  static std::optional<TripOutcome> check_outcome(const Breaker& breaker, PendingTrip& pending,
-                                                  TimePoint now);
   const Breaker& get_breaker(FeederId feeder) const { return breakers_.at(get_index(feeder)); }
   std::size_t get_index(FeederId feeder) const;
 

@@ -4,6 +4,7 @@
 #include <ranges>
 #include <utility>
 
+#include "field/substation/substation_parameters.hpp"
 #include "field/table_store.hpp"
 #include "scheme/protocol/balance_step.hpp"
 #include "scheme/protocol/default_layout.hpp"
@@ -16,8 +17,6 @@ namespace {
 
 /// Far more than the events that can be live, or open against one table, at a time.
 constexpr std::size_t max_loss_count = 256;
-/// This long after a shed, the frequency has risen at least to its lasting value.
-constexpr Duration frequency_rise_time = 5s;
 
 }  // namespace
 
@@ -112,7 +111,9 @@ void DefaultEngine::rebase(const TableId& table, const TableHeader& header) {
     // The snapshot's frequency does not yet show a shed just before it.
     state_.loss_kw += loss.detected_at >= history_.base_time ? loss.added.loss_kw : 0;
     state_.relief_kw +=
-        loss.detected_at + frequency_rise_time >= history_.base_time ? loss.added.relief_kw : 0;
+        loss.detected_at + SubstationParameters::frequency_rise_time >= history_.base_time
+            ? loss.added.relief_kw
+            : 0;
   }
 }
 
@@ -140,7 +141,7 @@ void DefaultEngine::restore_loss(std::int64_t loss_kw, const DefaultHistory& his
 
 void DefaultEngine::observe_frequency(const PointSample& sample, TimePoint now) {
   if (state_.relief_kw > 0 && sample.is_valid && std::isfinite(sample.value) &&
-      now >= counted_at_ + frequency_rise_time) {
+      now >= counted_at_ + SubstationParameters::frequency_rise_time) {
     decay_relief(now);
     state_.relief_kw =
         std::min(state_.relief_kw, compute_measured_relief_kw(common_, sample.value));
@@ -180,7 +181,8 @@ void DefaultEngine::measure_loads() {
 
 DefaultDemand DefaultEngine::count_loss(const EventRecord& event, TimePoint now) {
   // The generators have taken up the rounding error of a much earlier shed.
-  if (std::chrono::abs(now - std::exchange(counted_at_, now)) > frequency_rise_time) {
+  if (std::chrono::abs(now - std::exchange(counted_at_, now)) >
+      SubstationParameters::frequency_rise_time) {
     carry_kw_ = 0;
   }
   decay_relief(now);
@@ -301,7 +303,7 @@ void DefaultEngine::record_missed_loss(const EventRecord& event, TimePoint now) 
   decay_relief(now);
   apply_loss(event);
   // The other substations have since limited its relief by the measured frequency.
-  if (now > event.detected_at + frequency_rise_time) {
+  if (now > event.detected_at + SubstationParameters::frequency_rise_time) {
     state_.relief_kw -= std::exchange(history_.losses.back().added.relief_kw, 0);
   }
 }
@@ -408,7 +410,8 @@ void DefaultEngine::select_table_feeders(const ArmingTable& table, const EventRe
     };
     const auto select_losses = [&](bool is_recent, std::vector<FeederId>& feeders) {
       for (const CountedLoss& loss : history_.losses) {
-        if (is_recent == (loss.detected_at + frequency_rise_time > event.detected_at) &&
+        if (is_recent == (loss.detected_at + SubstationParameters::frequency_rise_time >
+                          event.detected_at) &&
             (is_recent ||
              (is_supply(event.id.contingency) && loss.contingency != event.id.contingency)) &&
             std::ranges::count(contingencies_, loss.contingency) == 0) {

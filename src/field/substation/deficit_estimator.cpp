@@ -7,6 +7,7 @@
 
 #include "base/time_units.hpp"
 #include "field/substation/frequency_limits.hpp"
+#include "field/substation/substation_parameters.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
@@ -20,22 +21,10 @@ constexpr double quiet_swing_hz = 0.15;
 constexpr double lost_governor_hz = 0.1;
 /// Half a period of a swing of 0.2 Hz with a period of 5 s, and a phase jump.
 constexpr double max_swing_hz_s = 0.4;
-/// Half of that period.
-constexpr Duration swing_window = 2500ms;
-/// After a loss, the fall is fast enough for this long to hide a swing's trough.
-constexpr Duration max_hidden_fall_time = 4s;
-/// The frequency has passed its nadir this long after a loss.
-constexpr Duration max_nadir_delay = 10s;
 /// A table lets several losses use the gap from min_nadir to the first stage, by about this share.
 constexpr double combination_gap_share = 0.6;
-/// A filtered meter shows most of a step after this time.
-constexpr Duration filter_settling_time = 1s;
 /// Suits transducers whose filters have time constants from 0 to 500 ms.
 constexpr double assumed_filter_time_s = 0.25;
-/// A meter publishes about once a second, whatever its deadband.
-constexpr Duration max_meter_silence = 1300ms;
-/// Samples that are closer add nothing. This bounds their number.
-constexpr Duration min_sample_spacing = 25ms;
 /// Of timing::shed_delay: most breakers open well before the deadline.
 constexpr double mean_delay_share = 0.6;
 /// A shed aims for this share of the largest secure drop, which leaves room for its errors.
@@ -92,10 +81,13 @@ void DeficitEstimator::add_reported_loss(std::int64_t loss_kw, Duration time) {
   for (Sample& sample : samples_) {
     sample.reported_hz += drop_hz;
   }
-  reported_kw_ = loss_kw + (time < reported_at_ + max_hidden_fall_time ? reported_kw_ : 0);
-  is_combination_ = time < reported_at_ + max_hidden_fall_time;
+  reported_kw_ =
+      loss_kw +
+      (time < reported_at_ + SubstationParameters::max_hidden_fall_time ? reported_kw_ : 0);
+  is_combination_ = time < reported_at_ + SubstationParameters::max_hidden_fall_time;
   // No entry has headroom once the frequency has settled well below nominal.
-  const bool is_low = !samples_.empty() && samples_.back().time >= near_nominal_at_ + swing_window;
+  const bool is_low = !samples_.empty() &&
+                      samples_.back().time >= near_nominal_at_ + SubstationParameters::swing_window;
   max_envelope_hz_ = is_low ? envelope_hz_ + lost_governor_hz : HUGE_VAL;
   reported_at_ = time;
 }
@@ -109,7 +101,7 @@ double DeficitEstimator::find_peak_hz(Duration start) const {
 }
 
 double DeficitEstimator::get_final_drop_hz(Duration time) const {
-  if (time >= reported_at_ + max_nadir_delay) {
+  if (time >= reported_at_ + SubstationParameters::max_nadir_delay) {
     return get_max_secure_drop_hz();
   }
   const double gap_hz =
@@ -129,13 +121,15 @@ void DeficitEstimator::advance_envelope(Duration time) {
   };
   envelope_hz_ = advance_drop(envelope_hz_, time - std::exchange(envelope_at_, time));
   // The true drop is within a swing of the latest samples, and below the trough of any swing.
-  if (time >= reported_at_ + filter_settling_time) {
+  if (time >= reported_at_ + SubstationParameters::filter_settling_time) {
     envelope_hz_ =
-        std::min(envelope_hz_, find_peak_hz(time - 2 * max_frequency_scan) + max_swing_hz);
+        std::min(envelope_hz_,
+                 find_peak_hz(time - 2 * SubstationParameters::max_frequency_scan) + max_swing_hz);
   }
-  if (time >= reported_at_ + max_hidden_fall_time) {
+  if (time >= reported_at_ + SubstationParameters::max_hidden_fall_time) {
     envelope_hz_ =
-        std::min(envelope_hz_, advance_drop(find_peak_hz(time - swing_window), max_frequency_scan));
+        std::min(envelope_hz_, advance_drop(find_peak_hz(time - SubstationParameters::swing_window),
+                                            SubstationParameters::max_frequency_scan));
   }
 }
 
@@ -162,24 +156,26 @@ bool DeficitEstimator::update_excess(const Sample& sample) {
   Sample& previous = samples_.back();
   if (excess_hz_s_ == 0) {
     // A meter with a deadband has measured the previous value until its last scan.
-    previous.time = std::max(previous.time, sample.time - max_frequency_scan);
+    previous.time = std::max(previous.time, sample.time - SubstationParameters::max_frequency_scan);
     window_start_ = previous.time;
     last_shed_.reset();
   }
-  const Duration interval = std::min(sample.time - previous.time, max_frequency_scan);
+  const Duration interval =
+      std::min(sample.time - previous.time, SubstationParameters::max_frequency_scan);
   excess_hz_s_ = std::clamp(excess_hz_s_ + std::min(excess_hz, max_swing_hz) * to_seconds(interval),
                             0.0, 2 * max_swing_hz_s);
   const bool is_exceeded = excess_hz > quiet_swing_hz && excess_hz > estimate_error_hz();
   exceeded_at_ = is_exceeded ? std::optional(exceeded_at_.value_or(sample.time)) : std::nullopt;
   return excess_hz_s_ > max_swing_hz_s ||
-         (exceeded_at_ && sample.time - *exceeded_at_ > max_phase_jump_time);
+         (exceeded_at_ && sample.time - *exceeded_at_ > SubstationParameters::max_phase_jump_time);
 }
 
 std::vector<DeficitEstimator::Sample> DeficitEstimator::list_independent_samples() const {
   std::vector<Sample> independent;
   for (const Sample& sample : samples_ | std::views::reverse) {
-    if (sample.time >= samples_.back().time - swing_window &&
-        (independent.empty() || independent.back().time - sample.time > max_phase_jump_time)) {
+    if (sample.time >= samples_.back().time - SubstationParameters::swing_window &&
+        (independent.empty() ||
+         independent.back().time - sample.time > SubstationParameters::max_phase_jump_time)) {
       independent.push_back({sample.time, sample.drop_hz + sample.reported_hz});
     }
   }
@@ -229,9 +225,10 @@ DeficitEstimator::Fall DeficitEstimator::estimate_fall() const {
 }
 
 bool DeficitEstimator::can_defer_shed(const Fall& fall, Duration time) const {
-  const double horizon_s = last_shed_ || time < reported_at_ + max_hidden_fall_time
-                               ? fall_horizon_s
-                               : unreported_fall_horizon_s;
+  const double horizon_s =
+      last_shed_ || time < reported_at_ + SubstationParameters::max_hidden_fall_time
+          ? fall_horizon_s
+          : unreported_fall_horizon_s;
   const double limit_hz =
       (settings_.nominal_millihertz -
        std::midpoint(settings_.min_nadir_millihertz, settings_.first_stage_millihertz)) /
@@ -249,13 +246,16 @@ std::int64_t DeficitEstimator::compute_max_deficit_kw(Duration time) const {
           std::max<std::int64_t>(largest_kw, rule.peak_power_kw * max_peak_permille / 1000);
     }
   }
-  return std::max(largest_kw, time < reported_at_ + max_hidden_fall_time ? reported_kw_ : 0);
+  return std::max(largest_kw, time < reported_at_ + SubstationParameters::max_hidden_fall_time
+                                  ? reported_kw_
+                                  : 0);
 }
 
 double DeficitEstimator::add_allowance_kw(double deficit_kw, double fall_hz_per_s,
                                           Duration time) const {
-  Allowance allowance =
-      time < reported_at_ + max_hidden_fall_time ? reported_allowance : unreported_allowance;
+  Allowance allowance = time < reported_at_ + SubstationParameters::max_hidden_fall_time
+                            ? reported_allowance
+                            : unreported_allowance;
   if (last_shed_) {
     const double removed_kw =
         (last_shed_->fall_hz_per_s - fall_hz_per_s) * settings_.inertia_kw_s_per_hz;
@@ -271,7 +271,8 @@ double DeficitEstimator::add_allowance_kw(double deficit_kw, double fall_hz_per_
 bool DeficitEstimator::add_sample(const PointSample& frequency, Duration time) {
   const bool is_valid = frequency.is_valid && std::isfinite(frequency.value);
   // A secure fall can have begun unseen, so the envelope starts again from the next sample.
-  if (time - std::exchange(received_at_, time) > max_meter_silence || !is_valid) {
+  if (time - std::exchange(received_at_, time) > SubstationParameters::max_meter_silence ||
+      !is_valid) {
     samples_.clear();
     exceeded_at_.reset();
     excess_hz_s_ = 0;
@@ -291,7 +292,7 @@ bool DeficitEstimator::add_sample(const PointSample& frequency, Duration time) {
     envelope_at_ = near_nominal_at_ = time;
     samples_.push_back(sample);
   }
-  if (time < samples_.back().time + min_sample_spacing) {
+  if (time < samples_.back().time + SubstationParameters::min_sample_spacing) {
     return false;
   }
   if (std::min(sample.drop_hz, samples_.back().drop_hz) < max_swing_hz) {
@@ -301,7 +302,7 @@ bool DeficitEstimator::add_sample(const PointSample& frequency, Duration time) {
   advance_envelope(time);
   const bool has_excess = update_excess(sample);
   samples_.push_back(sample);
-  while (samples_.front().time < time - swing_window) {
+  while (samples_.front().time < time - SubstationParameters::swing_window) {
     samples_.pop_front();
   }
   return has_excess && is_fast_scan(scan_interval);

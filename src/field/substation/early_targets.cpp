@@ -23,9 +23,7 @@ EarlyTargets::EarlyTargets(std::span<const FeederId> own_feeders, std::span<cons
 }
 
 bool EarlyTargets::add_table(const TableId& id, const TableStore& tables) {
-  // Its content is decoded only if the tables before it in the list leave something to trip.
-  const auto held = tables.get_tables().find(id);
-  const CachedTable* const table = held != tables.get_tables().end() ? &held->second : nullptr;
+  const CachedTable* const table = tables.find(id);
   if (std::ranges::count(possible_tables_, table) > 0) {
     return true;
   }
@@ -78,7 +76,7 @@ bool EarlyTargets::keep_common_targets(const EventLog& log, const EventRecord& e
   const EventPrefix prefix{table.id,
                            {log.find_events_since(table.id.snapshot_time).data(), &event + 1}};
   const TableFinder find_table = tables.make_table_finder();
-  const ArmingTable& content = *find_table(table.id);
+  const ArmingTable& content = *table.content;
   if (!feeders_.empty()) {
     keep_listed_ids(selector.select_targets(log, prefix, content, find_table), feeders_);
   }
@@ -87,6 +85,14 @@ bool EarlyTargets::keep_common_targets(const EventLog& log, const EventRecord& e
   }
   return !(feeders_.empty() && units_.empty()) &&
          !selector.is_relief_in_doubt(content.common, prefix.events);
+}
+
+std::uint16_t EarlyTargets::get_version_mask(Version named_version) const {
+  std::uint16_t mask = 0;
+  for (const CachedTable* const table : possible_tables_) {
+    mask |= get_candidate_bit(named_version, table->id.version);
+  }
+  return mask;
 }
 
 void EarlyTargets::select_targets(const EventLog& log, const EventPrefix& prefix,

@@ -21,6 +21,9 @@ class EarlyTargets {
   /// In ascending order, and valid until the next call of select_targets.
   std::span<const FeederId> get_feeders() const { return feeders_; }
   std::span<const UnitId> get_units() const { return units_; }
+  /// The versions that all select those: a mask around named_version, as in
+  /// EventRecord::candidate_mask.
+  std::uint16_t get_version_mask(Version named_version) const;
 
  private:
   /// Keeps the targets that the event has on the table. Returns whether any are left.

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/points.hpp"
+#include "field/substation/substation_parameters.hpp"
 #include "scheme/protocol/node_clock.hpp"
 #include "scheme/protocol/timing.hpp"
 
@@ -31,13 +32,14 @@ class EquipmentClock {
       }
       const Duration age = received_at - sample.measured_at;
       if (clock.is_confirmed() && sample.measured_at != TimePoint{} &&
-          (age < -timing::event_life || age > timing::scale_to_telemetry(max_age))) {
+          (age < -timing::event_life ||
+           age > timing::scale_to_telemetry(SubstationParameters::max_equipment_sample_age))) {
         sample.measured_at = received_at - (monotonic - newest_received_at_) -
                              (newest_measured_at_ - sample.measured_at);
         // No delay explains such a lag: this meter has another clock, or its clock has stepped
         // back.
-        if (point.changed_at &&
-            clock.get_time(*point.changed_at) - sample.measured_at > max_meter_delay) {
+        if (point.changed_at && clock.get_time(*point.changed_at) - sample.measured_at >
+                                    SubstationParameters::max_meter_delay) {
           sample.measured_at = clock.get_time(*point.changed_at);
         }
       }
@@ -51,9 +53,6 @@ class EquipmentClock {
     /// When a new measured_at last arrived. Monotonic.
     std::optional<Duration> changed_at;
   };
-
-  static constexpr Duration max_age = 3s;
-  static constexpr Duration max_meter_delay = 10s;
 
   std::map<PointId, PointTime> points_;
   TimePoint newest_measured_at_{};

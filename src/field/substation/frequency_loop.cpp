@@ -2,17 +2,11 @@
 
 #include <utility>
 
+#include "field/substation/substation_parameters.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
-namespace {
-
-/// An event that arrives later has had no shed.
-constexpr Duration max_reported_loss_age = 1s;
-/// The generators have taken up the rounding error of a shed after this time.
-constexpr Duration loop_carry_time = 5s;
-
-}  // namespace
+namespace {}  // namespace
 
 FrequencyLoop::FrequencyLoop(const SubstationContext& context, DefaultEngine& local_default)
     : context_(context), local_default_(local_default) {}
@@ -22,10 +16,10 @@ void FrequencyLoop::add_reported_losses(TimePoint now) {
     return std::chrono::abs(now - event.detected_at) <= max_age;
   };
   std::erase_if(counted_events_, [&](const EventRecord& event) {
-    return !is_recent(event, max_reported_loss_age + timing::loss_window);
+    return !is_recent(event, SubstationParameters::max_reported_loss_age + timing::loss_window);
   });
   for (const EventRecord& event : context_.events.get_events()) {
-    if (!is_recent(event, timing::scale_to_network(max_reported_loss_age)) ||
+    if (!is_recent(event, timing::scale_to_network(SubstationParameters::max_reported_loss_age)) ||
         std::ranges::any_of(counted_events_, std::bind_front(is_same_loss, std::cref(event)))) {
       continue;
     }
@@ -57,7 +51,7 @@ bool FrequencyLoop::shed_deficit(const PointSample& frequency, TimePoint receive
   if (deficit_kw <= 0) {
     return false;
   }
-  if (time - std::exchange(shed_at_, time) > loop_carry_time) {
+  if (time - std::exchange(shed_at_, time) > SubstationParameters::loop_carry_time) {
     carry_kw_ = deficit_sum_kw_ = 0;
   }
   const LoopShare& share = local_default_.get_loop_share();
@@ -74,7 +68,7 @@ bool FrequencyLoop::shed_deficit(const PointSample& frequency, TimePoint receive
     context_.breakers.trip({.actuator = feeder,
                             .cause = TripCause::frequency_loop,
                             .expires_at = now + timing::event_life},
-                           std::nullopt, now, context_.commands);
+                           std::nullopt, now, context_.outputs);
   }
   return true;
 }

@@ -5,14 +5,10 @@
 #include <utility>
 
 #include "field/substation/frequency_limits.hpp"
+#include "field/substation/substation_parameters.hpp"
 
 namespace ras {
-namespace {
-
-/// The meter can be reconfigured or replaced while the substation runs.
-constexpr Duration fast_scan_life = 24h;
-
-}  // namespace
+namespace {}  // namespace
 
 void FrequencyScan::observe(const PointSample& frequency, Duration received_at) {
   if (!frequency.is_valid || !std::isfinite(frequency.value) ||
@@ -26,7 +22,7 @@ void FrequencyScan::observe(const PointSample& frequency, Duration received_at) 
   const std::optional<Duration> regular = scans_.find_interval();
   if (is_fast_scan(longer)) {
     interval_ = regular && is_fast_scan(*regular) ? *regular : longer;
-    fast_until_ = received_at + fast_scan_life;
+    fast_until_ = received_at + SubstationParameters::fast_scan_life;
   } else if (regular && received_at > fast_until_) {
     interval_ = regular;
   }

@@ -49,6 +49,7 @@ bool Journal::load_file(ByteView stored, TimePoint now) {
   default_loss_kw_ = content->default_loss_kw;
   default_history_ = content->default_history;
   stored_openings_ = content->openings;
+  output_switch_ = durable_switch_ = content->output_switch;
   for (const ConfirmationQueue::Item& item : content->unacknowledged) {
     if (item.trip || item.statement) {
       confirmations_.restore_item(item, now);
@@ -62,8 +63,8 @@ void Journal::set_newest_table(const TableId& table, const TableHeader& header) 
     newest_table_ = table;
     // A substation that the table spared would still shed for a replay on the local default.
     if (std::exchange(covered_counts_, header.covered_counts) != header.covered_counts) {
-      // Every substation writes now: after the holds, and well before the next table's snapshot.
-      file_.mark_changed(header.activation_time + timing::trip_deadline);
+      // After the holds. A close order does not wait for the slot.
+      file_.mark_common_change(header.activation_time + timing::trip_deadline);
     }
   }
 }
@@ -90,20 +91,40 @@ void Journal::set_default_loss(std::int64_t loss_kw, const DefaultHistory& histo
     default_history_ = loss_kw == 0 ? DefaultHistory{.interval = history.interval,
                                                      .gap_layout = history.gap_layout}
                                     : history;
-    file_.mark_changed(now + timing::trip_deadline);
+    file_.mark_common_change(now + timing::trip_deadline);
   }
+}
+
+void Journal::set_output_switch(const OutputSwitch& position, TimePoint now) {
+  output_switch_ = position;
+  file_.mark_changed(now);
 }
 
 Bytes Journal::encode_content(const BreakerBank& breakers) const {
   return encode_journal({covered_counts_, confirmations_.get_items(), newest_table_,
-                         default_loss_kw_, default_history_, breakers.list_openings()});
+                         default_loss_kw_, default_history_, breakers.list_openings(),
+                         output_switch_});
+}
+
+void Journal::mark_new_statement(TimePoint write_at) {
+  statement_due_at_ = std::min(statement_due_at_, write_at);
+  file_.mark_common_change(write_at);
 }
 
 std::optional<Bytes> Journal::start_write(const BreakerBank& breakers, TimePoint now) {
+  if (now >= statement_due_at_) {
+    statement_due_at_ = no_deadline;
+    if (std::ranges::any_of(confirmations_.get_items(),
+                            [](const auto& item) { return item.statement.has_value(); })) {
+      file_.mark_changed(now);
+    }
+  }
   if (!file_.start_write(now)) {
     return std::nullopt;
   }
+  statement_due_at_ = no_deadline;
   written_table_ = newest_table_;
+  written_switch_ = output_switch_;
   return encode_content(breakers);
 }
 
@@ -111,6 +132,7 @@ void Journal::finish_write(bool is_durable, TimePoint now) {
   file_.finish_write(is_durable, now);
   if (is_durable) {
     durable_table_ = written_table_;
+    durable_switch_ = written_switch_;
   }
 }
 

@@ -7,9 +7,9 @@
 // once the journal durably shows the event as finished.
 
 #include "field/confirmation_queue.hpp"
+#include "field/file_state.hpp"
 #include "field/substation/breaker_bank.hpp"
 #include "field/substation/default_history.hpp"
-#include "field/substation/file_state.hpp"
 #include "scheme/protocol/table_fragments.hpp"
 
 namespace ras {
@@ -25,9 +25,10 @@ struct JournalContent {
   std::int64_t default_loss_kw = 0;
   DefaultHistory default_history;
   std::vector<OpeningTracker::State> openings;
+  OutputSwitch output_switch;
 
   RAS_FIELDS(covered_counts, unacknowledged, removed_field, table, default_loss_kw, default_history,
-             openings)
+             openings, output_switch)
 };
 
 Bytes encode_journal(const JournalContent& content);
@@ -63,6 +64,15 @@ class Journal {
   void set_default_loss(std::int64_t loss_kw, const DefaultHistory& history, bool has_table,
                         TimePoint now);
 
+  /// Schedules a write at once.
+  void set_output_switch(const OutputSwitch& position, TimePoint now);
+  const OutputSwitch& get_durable_switch() const { return durable_switch_; }
+
+  /// A statement that is still unacknowledged at write_at is written then, whatever the node's
+  /// slot.
+  void mark_new_statement(TimePoint write_at);
+  TimePoint get_deadline() const { return std::min(file_.get_deadline(), statement_due_at_); }
+
   Bytes encode_content(const BreakerBank& breakers) const;
   /// Returns the file's content if a write is due.
   std::optional<Bytes> start_write(const BreakerBank& breakers, TimePoint now);
@@ -76,9 +86,13 @@ class Journal {
   TableId newest_table_;
   TableId written_table_;
   TableId durable_table_;
+  OutputSwitch output_switch_;
+  OutputSwitch written_switch_;
+  OutputSwitch durable_switch_;
   std::int64_t default_loss_kw_ = 0;
   DefaultHistory default_history_;
   std::vector<OpeningTracker::State> stored_openings_;
+  TimePoint statement_due_at_ = no_deadline;
   FileState file_;
 };
 

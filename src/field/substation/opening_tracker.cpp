@@ -3,18 +3,12 @@
 #include <algorithm>
 #include <utility>
 
+#include "field/substation/substation_parameters.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
 namespace {
 
-/// A slow mechanism, or a slow report of its position, can lag a command's expiry by this long.
-constexpr Duration max_opening_lag = 1s;
-/// An auxiliary contact is steady this long after its first change.
-constexpr Duration max_bounce_time = 100ms;
-/// A trip command gets an outcome only if the position was unknown for at most this long before.
-constexpr Duration max_position_gap = 5s;
-constexpr Duration close_retry_interval = 2s;
 constexpr std::uint32_t max_close_count = 4;
 
 /// An older position shows nothing of the present: the loss of later states is not yet evident.
@@ -36,7 +30,7 @@ OpeningTracker::OpeningTracker(const State& stored)
   if (stored.pending_trip) {
     trip_load_mw_ = stored.pending_trip->load_mw;
     trip_expires_at_ = stored.pending_trip->commanded_at + timing::event_life;
-    trip_deadline_ = trip_expires_at_ + max_opening_lag;
+    trip_deadline_ = trip_expires_at_ + SubstationParameters::max_opening_lag;
   }
 }
 
@@ -96,16 +90,17 @@ void OpeningTracker::observe_opening(const PointSample& sample, TimePoint receiv
   is_interrupted_ = false;
   // Only a command that is still asserted can open the breaker a second time.
   trip_deadline_ =
-      std::min(trip_deadline_, std::max(trip_expires_at_, received_at + max_bounce_time));
+      std::min(trip_deadline_,
+               std::max(trip_expires_at_, received_at + SubstationParameters::max_bounce_time));
 }
 
 bool OpeningTracker::is_trip_observed(const PointSample& sample, TimePoint received_at) const {
   const bool was_closed = measured_at_ != TimePoint{} &&
                           measured_closed_at_ >= trip_commanded_at_ - get_max_position_age();
   // A breaker passes through the intermediate position, which is invalid.
-  const bool was_valid =
-      invalid_at_ == TimePoint{} ||
-      (invalid_at_ >= trip_commanded_at_ && received_at <= invalid_at_ + max_opening_lag);
+  const bool was_valid = invalid_at_ == TimePoint{} ||
+                         (invalid_at_ >= trip_commanded_at_ &&
+                          received_at <= invalid_at_ + SubstationParameters::max_opening_lag);
   const bool is_only_operation =
       !has_missed_state_ ||
       (has_counted_trip(sample) && received_at <= measured_closed_at_ + get_max_position_age());
@@ -173,7 +168,7 @@ void OpeningTracker::interrupt_observation() {
 
 bool OpeningTracker::is_bouncing(TimePoint received_at) const {
   return get_cause() != OpeningCause::none && !is_from_journal_ &&
-         received_at <= state_.opening.opened_at + max_bounce_time;
+         received_at <= state_.opening.opened_at + SubstationParameters::max_bounce_time;
 }
 
 bool OpeningTracker::has_recent_position(TimePoint now) const {
@@ -188,11 +183,11 @@ bool OpeningTracker::record_trip_command(bool is_position_valid, float load_mw,
     trip_load_mw_ = load_mw;
   }
   trip_expires_at_ = std::max(now, expires_at);
-  trip_deadline_ = trip_expires_at_ + max_opening_lag;
+  trip_deadline_ = trip_expires_at_ + SubstationParameters::max_opening_lag;
   close_commanded_at_ = {};
   return get_cause() == OpeningCause::none &&
          (is_position_valid || measured_at_ == TimePoint{} ||
-          now - measured_at_ <= timing::scale_to_telemetry(max_position_gap));
+          now - measured_at_ <= timing::scale_to_telemetry(SubstationParameters::max_position_gap));
 }
 
 bool OpeningTracker::has_proof(TimePoint now) const {
@@ -212,7 +207,8 @@ bool OpeningTracker::record_restoration(TimePoint issued_at) {
 }
 
 bool OpeningTracker::is_close_command_due() const {
-  return remaining_close_count_ > 0 && measured_at_ >= close_commanded_at_ + close_retry_interval;
+  return remaining_close_count_ > 0 &&
+         measured_at_ >= close_commanded_at_ + SubstationParameters::close_retry_interval;
 }
 
 void OpeningTracker::record_close_command(TimePoint now) {

@@ -3,13 +3,12 @@
 #include <utility>
 
 #include "field/substation/frequency_limits.hpp"
+#include "field/substation/substation_parameters.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
 namespace {
 
-/// For an order that is delayed until the frequency has recovered.
-constexpr Duration nadir_retention = 3s;
 /// No running grid is this slow: such a value is a failed transducer.
 constexpr float min_plausible_hz = 35;
 
@@ -19,7 +18,7 @@ void OrderExecutor::observe_frequency(const PointSample& frequency, TimePoint no
   frequency_hz_ =
       frequency.is_valid && frequency.value > min_plausible_hz ? frequency.value : HUGE_VALF;
   const Duration time = context_.clock.get_monotonic(now);
-  if (frequency_hz_ <= nadir_hz_ || time > nadir_at_ + nadir_retention) {
+  if (frequency_hz_ <= nadir_hz_ || time > nadir_at_ + SubstationParameters::nadir_retention) {
     nadir_hz_ = frequency_hz_;
     nadir_at_ = time;
   }
@@ -27,7 +26,8 @@ void OrderExecutor::observe_frequency(const PointSample& frequency, TimePoint no
 
 void OrderExecutor::refuse_planned_makeups(TimePoint now) {
   // The other substations shed within a scan, and the leader then hears of their breakers.
-  void_order_at_ = std::max(void_order_at_, now + max_frequency_scan + timing::shed_delay);
+  void_order_at_ =
+      std::max(void_order_at_, now + SubstationParameters::max_frequency_scan + timing::shed_delay);
 }
 
 bool OrderExecutor::execute_order(const BreakerOrder& order, TimePoint now) {
@@ -61,7 +61,7 @@ bool OrderExecutor::execute_trip_order(const BreakerOrder& order, TimePoint now)
   };
   for (const FeederId feeder : order.feeders) {
     if (context_.breakers.get_last_command_time(feeder) < order.issued_at) {
-      context_.breakers.trip(make_command(feeder), order.event, now, context_.commands);
+      context_.breakers.trip(make_command(feeder), order.event, now, context_.outputs);
     }
   }
   if (!order.units.empty() && context_.tables.find_usable(now) == nullptr) {
@@ -69,7 +69,7 @@ bool OrderExecutor::execute_trip_order(const BreakerOrder& order, TimePoint now)
   }
   for (const UnitId unit : order.units) {
     if (context_.units.get_last_command_time(unit) < order.issued_at) {
-      context_.units.trip(make_command(unit), order.event, now, context_.commands);
+      context_.units.trip(make_command(unit), order.event, now, context_.outputs);
     }
   }
   return true;
@@ -100,7 +100,7 @@ void OrderExecutor::close_feeders(const BreakerOrder& order, TimePoint now) {
       context_.journal.get_file_state().mark_changed(now);
     }
     if (tracker.is_close_command_due()) {
-      breakers.close(feeder, now, context_.commands);
+      breakers.close(feeder, now, context_.outputs);
     }
   }
 }

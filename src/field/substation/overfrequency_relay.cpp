@@ -4,6 +4,7 @@
 #include <numbers>
 
 #include "base/time_units.hpp"
+#include "field/substation/substation_parameters.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
@@ -18,23 +19,16 @@ constexpr double max_plausible_pu = 1.1;
 /// The integral grows at the minimum rate, plus the gain times the excess.
 constexpr double min_rate_per_s = 0.3;
 constexpr double gain_per_hz_s = 1;
-/// Over less time, the transducer's noise would decide the slope.
-constexpr Duration min_interval = 150ms;
-/// A longer gap between measurements counts as this long.
-constexpr Duration max_interval = 300ms;
-/// Within this time the same value is a retransmission, which says nothing of the slope.
-constexpr Duration max_repeat_interval = 600ms;
+/// A larger excess comes from a supply's return, whose rise leaves under a second on a slow meter.
+constexpr double steep_excess_hz = 0.5;
+constexpr double steep_gain_per_hz_s = 4;
 constexpr double min_slope_hz_per_s = 0.01;
 /// Above this there is no time to rule out a swing.
 constexpr double urgent_pu = 1.02;
-/// A swing with a period of up to twice this does not rise for so long.
-constexpr Duration min_rise_time = 600ms;
 /// A steeper rise cannot wait for that.
 constexpr double max_swing_hz_per_s = 2.2;
 /// Every slower swing has had a peak within max_swing_period, and at most this much lower.
 constexpr double max_peak_growth_hz = 0.4;
-constexpr Duration max_swing_period = 5s;
-constexpr Duration alarm_duration = 60s;
 
 /// Multiples of the golden ratio cover the interval from 0 to 1 evenly, over any run of feeders.
 double get_closing_integral(FeederId feeder) {
@@ -69,7 +63,8 @@ bool OverfrequencyRelay::can_be_swing(const Measurement& latest) const {
   const Measurement& previous = measurements_.back();
   const bool is_steep = latest.frequency_hz - previous.frequency_hz >
                         max_swing_hz_per_s * to_seconds(latest.time - previous.time);
-  return (latest.time - rising_since_ < min_rise_time && !is_steep) || high_count > 1;
+  return (latest.time - rising_since_ < SubstationParameters::min_rise_time && !is_steep) ||
+         high_count > 1;
 }
 
 bool OverfrequencyRelay::add_measurement(Measurement latest) {
@@ -84,7 +79,7 @@ bool OverfrequencyRelay::add_measurement(Measurement latest) {
                              frequency_pu > pickup_pu &&
                              (frequency_pu > urgent_pu || !can_be_swing(latest));
   measurements_.push_back(latest);
-  while (measurements_.front().time < latest.time - max_swing_period) {
+  while (measurements_.front().time < latest.time - SubstationParameters::max_swing_period) {
     measurements_.pop_front();
   }
   return has_picked_up;
@@ -104,23 +99,26 @@ std::vector<FeederId> OverfrequencyRelay::select_feeders(const PointSample& freq
     rising_since_ = measured_at;
   }
   const Duration interval = measured_at - measurements_.back().time;
-  if (interval <
-      (frequency.value == measurements_.back().frequency_hz ? max_repeat_interval : min_interval)) {
+  if (interval < (frequency.value == measurements_.back().frequency_hz
+                      ? SubstationParameters::max_repeat_interval
+                      : SubstationParameters::min_slope_interval)) {
     return {};
   }
   const bool has_picked_up = add_measurement({measured_at, frequency.value});
   const double excess_hz = measurements_.back().excess_hz;
+  const double rate_per_s = min_rate_per_s + gain_per_hz_s * excess_hz +
+                            steep_gain_per_hz_s * std::max(0.0, excess_hz - steep_excess_hz);
   std::vector<FeederId> feeders;
   for (std::size_t index = 0; index < integrals_.size(); ++index) {
     const FeederId feeder = breakers_.get_feeders()[index];
     if (!is_reclosable(feeder, now)) {
       integrals_[index] = 0;
     } else if (has_picked_up) {
-      integrals_[index] += (min_rate_per_s + gain_per_hz_s * excess_hz) *
-                           to_seconds(std::min(interval, max_interval));
+      integrals_[index] +=
+          rate_per_s * to_seconds(std::min(interval, SubstationParameters::max_measurement_gap));
       if (integrals_[index] > get_closing_integral(feeder)) {
         feeders.push_back(feeder);
-        alarm_ends_at_ = measured_at + alarm_duration;
+        alarm_ends_at_ = measured_at + SubstationParameters::overfrequency_alarm_duration;
       }
     }
   }

@@ -2,14 +2,12 @@
 
 #include <utility>
 
+#include "field/substation/substation_parameters.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
 namespace {
 
-/// After the latest event. A breaker that is closed later may have been closed by a crew.
-constexpr Duration replacement_window = 3s;
-constexpr Duration failure_check_interval = 100ms;
 /// Above this, a replacement could take the frequency over its limit.
 constexpr double max_relief_frequency_pu = 1.015;
 /// A feeder with less of its load has opened, whatever its contact reads.
@@ -29,7 +27,7 @@ void QuotaReplacer::watch_trips(const EventRecord& event, TimePoint now) {
   const Duration time = context_.clock.get_monotonic(now);
   first_detected_at_ = std::min(check_at_ ? first_detected_at_ : no_deadline, event.detected_at);
   check_at_ = check_at_.value_or(time + timing::event_life + timing::breaker_time);
-  ends_at_ = time + timing::scale_to_telemetry(replacement_window);
+  ends_at_ = time + timing::scale_to_telemetry(SubstationParameters::replacement_window);
 }
 
 void QuotaReplacer::observe_frequency(const PointSample& frequency) {
@@ -49,7 +47,8 @@ void QuotaReplacer::replace_failed_trips(TimePoint now) {
   }
   // After a pause, the positions are out of date until the next check.
   if (time < *check_at_ ||
-      time - std::exchange(*check_at_, time + failure_check_interval) > failure_check_interval ||
+      time - std::exchange(*check_at_, time + SubstationParameters::failure_check_interval) >
+          SubstationParameters::failure_check_interval ||
       is_frequency_high_) {
     return;
   }
@@ -71,7 +70,7 @@ void QuotaReplacer::replace_failed_trips(TimePoint now) {
          local_default_.select_replacements(*trip, first_detected_at_)) {
       breakers.trip({replacement, BreakerAction::trip, trip->event->id, default_version,
                      TripCause::makeup, now + timing::event_life},
-                    trip->event, now, context_.commands);
+                    trip->event, now, context_.outputs);
     }
   }
 }

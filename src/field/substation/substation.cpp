@@ -4,23 +4,18 @@
 #include <utility>
 
 #include "base/errors.hpp"
+#include "field/substation/substation_parameters.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
-namespace {
-
-/// Longer than the lives of a close order and of an event together.
-constexpr Duration min_reclose_uptime = 2s;
-/// The table that covers an event causes a write by then, which then includes the statements.
-constexpr Duration statement_write_delay = 4s;
-
-}  // namespace
+namespace {}  // namespace
 
 SubstationNode::SubstationNode(NodeId self, SchemeLayout layout, ZoneId zone,
                                std::span<const FeederConfig> feeders,
                                const TableImage& provisioned_default, const StoredFiles& stored,
                                const ClockReading& clocks, std::span<const UnitConfig> units)
     : FieldNode(self, std::move(layout), zone, clocks),
+      initial_switch_(provisioned_default.header.output_switch),
       breakers_(feeders),
       units_(units),
       underfrequency_relay_(feeders),
@@ -38,8 +33,11 @@ SubstationNode::SubstationNode(NodeId self, SchemeLayout layout, ZoneId zone,
       unconfirmed_default_ = refreshed_default;
     }
     adopt_default_table(*refreshed_default);
+    initial_switch_ = std::max(initial_switch_, refreshed_default->header.output_switch);
   }
+  assign_write_slot(journal_.get_file_state());
   set_alarm(FieldAlarm::disk_failure, !journal_.load_file(stored.journal, clocks.wall));
+  outputs_.adopt_switch(std::max(initial_switch_, journal_.get_durable_switch()));
   breakers_.restore_openings(journal_.get_stored_openings());
   local_default_.restore_loss(journal_.get_default_loss_kw(), journal_.get_default_history());
   events_.reserve_events(TripEngine::reserved_event_count);
@@ -51,6 +49,30 @@ void SubstationNode::reserve_for_table(const CachedTable& table) {
   trips_.reserve_for_table(table);
   notice_screen_.reserve_for_table(table);
   events_.reserve_events(TripEngine::reserved_event_count);
+}
+
+void SubstationNode::adopt_output_switch(const OutputSwitch& position, TimePoint now) {
+  const bool was_blocking = outputs_.is_blocking();
+  if (!outputs_.adopt_switch(position)) {
+    return;
+  }
+  journal_.set_output_switch(position, now);
+  if (was_blocking && !outputs_.is_blocking()) {
+    unblocked_at_ = clock_.get_monotonic(now);
+    discard_blocked_trips(now);
+    // A stage that was blocked trips only if the frequency is measured below its setting again.
+    for (const FeederId feeder : breakers_.get_feeders()) {
+      underfrequency_relay_.rearm_stage(feeder);
+    }
+  }
+}
+
+// A blocked trip must outlast its event, which would otherwise select the feeder again.
+void SubstationNode::discard_blocked_trips(TimePoint now) {
+  if (!trips_.has_live_event()) {
+    breakers_.discard_blocked_trips(
+        outputs_.is_blocking() ? now - SubstationParameters::blocked_trip_life : no_deadline);
+  }
 }
 
 bool SubstationNode::adopt_default_table(const TableImage& image) {
@@ -74,6 +96,7 @@ void SubstationNode::store_default_table(TableImage image, TimePoint now) {
 
 void SubstationNode::process_table(const TableImage& image, const SharedFragments& /*fragments*/,
                                    TimePoint now) {
+  adopt_output_switch(image.header.output_switch, now);
   if (image.id.version == default_version && adopt_default_table(image)) {
     store_default_table(image, now);
   } else if (unconfirmed_default_ && unconfirmed_default_->id == image.header.default_table) {
@@ -84,7 +107,7 @@ void SubstationNode::process_table(const TableImage& image, const SharedFragment
     local_default_.rebase(image.id, image.header);
     journal_.set_newest_table(image.id, image.header);
   }
-  // The detectors store the layout at once, and a restart must find the same one here.
+  // The detectors store this layout too, and a restart must find the same one here.
   journal_default_state(now);
   evaluate_events(now);
   orders_.retry_close_order(now);
@@ -155,6 +178,7 @@ void SubstationNode::report_unclosed_feeders(Heartbeat& heartbeat) {
 
 void SubstationNode::complete_heartbeat(Heartbeat& heartbeat) {
   heartbeat.journal_version = journal_.get_newest_version();
+  heartbeat.output_switch = std::max(initial_switch_, journal_.get_durable_switch());
   if (const auto interval = underfrequency_relay_.get_scan().get_interval()) {
     heartbeat.frequency_scan_ms = std::clamp<std::int64_t>(*interval / 1ms, 1, UINT16_MAX);
   }
@@ -170,11 +194,8 @@ void SubstationNode::complete_heartbeat(Heartbeat& heartbeat) {
     OpeningTracker& tracker = breakers_.get_opening(feeder);
     tracker.discard_future_times(heartbeat.sent_at + opening_time_tolerance);
     // A trip reaches the ledger by its confirmation first, so that its event is known by then.
-    const auto is_unacknowledged = [&](const ConfirmationQueue::Item& item) {
-      return item.trip && item.trip->actuator == feeder;
-    };
     if (tracker.get_cause() != OpeningCause::none && !tracker.is_proof_suspended() &&
-        std::ranges::none_of(confirmations_.get_items(), is_unacknowledged)) {
+        !confirmations_.has_trip(get_point(ActuatorId(feeder)))) {
       openings.push_back(tracker.get_state().opening);
     }
   }
@@ -221,13 +242,17 @@ bool SubstationNode::process_message(const ReceivedMessage& received, TimePoint 
     return false;
   }
   // An old close order could undo a later trip that a restart has erased.
-  const bool may_close =
-      clock_.is_confirmed() && now >= clock_.get_start_time() + min_reclose_uptime;
+  const bool may_close = clock_.is_confirmed() &&
+                         now >= clock_.get_start_time() + SubstationParameters::min_reclose_uptime;
   // A trip order from before the start may have been executed, and its feeder closed by hand since.
   const bool may_execute = order->action == BreakerAction::trip
                                ? order->issued_at >= clock_.get_start_time()
                                : may_close;
-  if (may_execute && !orders_.execute_order(*order, now)) {
+  // An order is repeated until it expires, so one that was blocked can arrive again.
+  const bool was_blocked = unblocked_at_ && clock_.get_monotonic(order->issued_at) < *unblocked_at_;
+  if (may_execute && !was_blocked &&
+      (order->action == BreakerAction::trip || !outputs_.is_blocking()) &&
+      !orders_.execute_order(*order, now)) {
     count_drop(DropCause::expired);
   }
   journal_eventless_trips(now);
@@ -236,17 +261,24 @@ bool SubstationNode::process_message(const ReceivedMessage& received, TimePoint 
 
 void SubstationNode::process_samples(std::span<const PointSample> samples, TimePoint received_at,
                                      TimePoint now) {
+  discard_blocked_trips(now);
   bool has_changed = false;
   std::vector<PointSample> telemetry(samples.begin(), samples.end());
   for (PointSample& sample : telemetry) {
-    has_changed |= breakers_.observe(sample, received_at, now);
-    has_changed |= units_.observe(sample, received_at, now);
+    if (breakers_.observe(sample, received_at, now) || units_.observe(sample, received_at, now)) {
+      has_changed = true;
+      // A controller that has missed the trip would take a closed breaker for one that has failed.
+      if (sample.is_closed && confirmations_.has_trip(sample.point)) {
+        confirmations_.restart_timer(now);
+      }
+    }
     if (sample.point.kind != PointKind::frequency) {
       rearm_failed_stage(sample, received_at);
       continue;
     }
     PointSample frequency = sample;
-    frequency.is_valid = sample.is_valid && now - received_at <= UnderfrequencyRelay::max_input_age;
+    frequency.is_valid =
+        sample.is_valid && now - received_at <= SubstationParameters::max_input_age;
     underfrequency_relay_.observe(frequency, clock_.get_monotonic(now));
     if (underfrequency_relay_.has_failed_transducer()) {
       sample.is_valid = frequency.is_valid = false;
@@ -273,8 +305,11 @@ void SubstationNode::process_frequency(const PointSample& frequency, TimePoint r
   }
   trip_underfrequency_stages(now);
   const Duration measured_at = clock_.get_monotonic(received_at);
-  for (const FeederId feeder : overfrequency_relay_.select_feeders(frequency, measured_at, now)) {
-    breakers_.close(feeder, now, actions_.commands);
+  // The relay's alarm would report a reclose that the gate has blocked.
+  if (!outputs_.is_blocking()) {
+    for (const FeederId feeder : overfrequency_relay_.select_feeders(frequency, measured_at, now)) {
+      breakers_.close(feeder, now, outputs_);
+    }
   }
   set_alarm(FieldAlarm::frequency_scan_slow, underfrequency_relay_.lacks_waiver());
   set_alarm(FieldAlarm::overfrequency_reclose,
@@ -290,7 +325,8 @@ void SubstationNode::rearm_failed_stage(const PointSample& sample, TimePoint rec
   // A breaker acts on a rising edge, so it must see the withdrawal of the last command first.
   constexpr Duration min_command_gap = 100ms;
   const auto& trip = breakers_.get_last_trip(feeder);
-  if (trip && breakers_.get_reclose_time(feeder) <= trip->record.commanded_at &&
+  if (trip && !trip->is_blocked() &&
+      breakers_.get_reclose_time(feeder) <= trip->record.commanded_at &&
       received_at >
           trip->record.commanded_at + timing::event_life + timing::breaker_time + min_command_gap) {
     underfrequency_relay_.rearm_stage(feeder);
@@ -308,7 +344,7 @@ void SubstationNode::trip_underfrequency_stages(TimePoint now) {
       breakers_.trip({.actuator = feeder,
                       .cause = TripCause::underfrequency,
                       .expires_at = now + timing::event_life},
-                     std::nullopt, now, actions_.commands);
+                     std::nullopt, now, outputs_);
     }
   }
   journal_pickups(now);
@@ -318,7 +354,7 @@ void SubstationNode::trip_underfrequency_stages(TimePoint now) {
 void SubstationNode::journal_pickups(TimePoint now) {
   for (const FeederId feeder : breakers_.get_feeders()) {
     const std::optional<Duration> due_at = underfrequency_relay_.find_trip_time(feeder);
-    const bool may_trip = due_at && may_trip_stage(feeder);
+    const bool may_trip = due_at && !outputs_.is_blocking() && may_trip_stage(feeder);
     if (breakers_.set_pickup(feeder, may_trip ? std::optional(get_time(*due_at)) : std::nullopt)) {
       journal_.get_file_state().mark_changed(now);
     }
@@ -335,7 +371,8 @@ void SubstationNode::queue_statements(TimePoint now) {
   }
   if (selections_.queue_statements(confirmations_, now)) {
     // Without a table, no other write is to be expected.
-    journal_.get_file_state().mark_changed(is_degraded(now) ? now : now + statement_write_delay);
+    journal_.mark_new_statement(
+        is_degraded(now) ? now : now + SubstationParameters::statement_write_delay);
   }
 }
 
@@ -367,6 +404,7 @@ void SubstationNode::journal_default_state(TimePoint now) {
 
 void SubstationNode::write_files(TimePoint now) {
   journal_default_state(now);
+  journal_.get_file_state().set_has_table(tables_.find_usable(now) != nullptr);
   if (auto content = journal_.start_write(breakers_, now)) {
     actions_.writes.push_back({StoredFile::journal, std::move(*content)});
   }
@@ -410,7 +448,7 @@ TimePoint SubstationNode::get_role_deadline() const {
   const auto stage_deadline = underfrequency_relay_.find_deadline();
   return std::min({stage_deadline ? get_time(*stage_deadline) : no_deadline, trips_.get_deadline(),
                    orders_.get_deadline(), breakers_.get_deadline(), units_.get_deadline(),
-                   quota_replacer_.get_deadline(), journal_.get_file_state().get_deadline(),
+                   quota_replacer_.get_deadline(), journal_.get_deadline(),
                    default_state_.get_deadline(), selections_.get_deadline()});
 }
 

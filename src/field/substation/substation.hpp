@@ -54,6 +54,8 @@ class SubstationNode final : public FieldNode {
   void shift_record_times(Duration step) override;
 
   bool is_controller_silent(Duration monotonic) const;
+  void adopt_output_switch(const OutputSwitch& position, TimePoint now);
+  void discard_blocked_trips(TimePoint now);
   bool adopt_default_table(const TableImage& image);
   void store_default_table(TableImage image, TimePoint now);
   void answer_poll(NodeId coordinator, const RosterPoll& poll, TimePoint now);
@@ -73,6 +75,11 @@ class SubstationNode final : public FieldNode {
   void journal_default_state(TimePoint now);
   void write_files(TimePoint now);
 
+  OutputGate outputs_{actions_.commands};
+  /// The position in the files that were read at the start.
+  OutputSwitch initial_switch_;
+  /// When this run has last left monitor-only, on the monotonic clock.
+  std::optional<Duration> unblocked_at_;
   BreakerBank breakers_;
   UnitBank units_;
   SelectionLog selections_{breakers_, units_, TripEngine::reserved_event_count};
@@ -95,9 +102,8 @@ class SubstationNode final : public FieldNode {
   Duration controller_heard_at_{};
   Duration fragment_received_at_;
 
-  const SubstationContext context_{clock_,         tables_,   events_,  table_receiver_,
-                                   confirmations_, breakers_, journal_, actions_.commands,
-                                   selections_,    units_};
+  const SubstationContext context_{clock_,    tables_,  events_,  table_receiver_, confirmations_,
+                                   breakers_, journal_, outputs_, selections_,     units_};
   QuotaReplacer quota_replacer_{context_, local_default_};
   FrequencyLoop frequency_loop_{context_, local_default_};
   TripEngine trips_{context_, local_default_, quota_replacer_};

@@ -17,7 +17,7 @@ struct SubstationContext {
   ConfirmationQueue& confirmations;
   BreakerBank& breakers;
   Journal& journal;
-  std::vector<BreakerCommand>& commands;
+  OutputGate& outputs;
   SelectionLog& selections;
   UnitBank& units;
 };

@@ -8,6 +8,7 @@
 #include "scheme/protocol/balance_step.hpp"
 #include "scheme/protocol/default_layout.hpp"
 #include "scheme/protocol/handover.hpp"
+#include "scheme/protocol/lease.hpp"
 #include "scheme/protocol/target_bitmap.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/entry.hpp"
@@ -39,8 +40,8 @@ BreakerCommand make_trip_command(ActuatorId actuator, const EventRecord& event, 
 TripEngine::TripEngine(const SubstationContext& context, DefaultEngine& local_default,
                        QuotaReplacer& quota_replacer)
     : context_(context), local_default_(local_default), quota_replacer_(quota_replacer) {
-  context.commands.reserve(context.breakers.get_feeders().size() +
-                           context.units.get_units().size());
+  context.outputs.reserve_commands(context.breakers.get_feeders().size() +
+                                   context.units.get_units().size());
   unit_selection_.reserve(context.units.get_units().size());
   selection_.reserve(2 * context.breakers.get_feeders().size());
   live_events_.reserve(reserved_event_count);
@@ -105,9 +106,19 @@ void TripEngine::add_notice(const EventNotice& notice, TimePoint now) {
 
 bool TripEngine::trip_targets(bool is_degraded, TimePoint now) {
   release_at_ = no_deadline;
+  // After a stall, an event can have expired during its hold.
+  for (LiveEvent& live : live_events_) {
+    const EventRecord* const known =
+        live.early_version_mask != 0 ? context_.events.find_loss(live.report) : nullptr;
+    if (known != nullptr && !is_live(*known, now) &&
+        !is_held(context_.events.find_prefix(*known), now)) {
+      confirm_early_trips(live, *known, context_.events.choose_table(*known).version, now);
+    }
+  }
   std::erase_if(live_events_, [&](const LiveEvent& live) {
     const EventRecord* const known = context_.events.find_loss(live.report);
-    return !is_live(known != nullptr ? *known : live.report, now);
+    return known != nullptr ? !is_live(*known, now) && live.early_version_mask == 0
+                            : !is_live(live.report, now);
   });
   bool has_used_default = false;
   for (const EventRecord& event : context_.events.get_events()) {
@@ -176,9 +187,10 @@ bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool 
     context_.table_receiver.request_table(prefix.table, now);
   }
   if (is_held(prefix, now)) {
-    command_early_targets(prefix, now);
+    command_early_targets(live, prefix, now);
     return false;
   }
+  confirm_early_trips(live, event, prefix.table.version, now);
   selection_.clear();
   if (table != nullptr) {
     std::ranges::set_intersection(selector_.select_targets(context_.events, prefix, *table->content,
@@ -281,7 +293,7 @@ bool TripEngine::is_held_until(TimePoint release_at, TimePoint now) {
   return true;
 }
 
-void TripEngine::command_early_targets(const EventPrefix& prefix, TimePoint now) {
+void TripEngine::command_early_targets(LiveEvent& live, const EventPrefix& prefix, TimePoint now) {
   const auto first_held = std::ranges::find_if(prefix.events, [&](const EventRecord& event) {
     const TimePoint release_at = context_.clock.get_release_time(event, now);
     return release_at != now && release_at > holds_ended_at_;
@@ -295,7 +307,31 @@ void TripEngine::command_early_targets(const EventPrefix& prefix, TimePoint now)
     command_units(event, prefix.table.version, now, true);
     command_selection(event, prefix.table.version, now, true);
     context_.selections.mark_provisional(event, prefix.table.version);
+    if (live.early_version == default_version) {
+      live.early_version = prefix.table.version;
+      live.early_version_mask = UINT16_MAX;
+    }
+    live.early_version_mask &= early_targets_.get_version_mask(live.early_version);
   }
+}
+
+void TripEngine::confirm_early_trips(LiveEvent& live, const EventRecord& event, Version version,
+                                     TimePoint now) {
+  if ((std::exchange(live.early_version_mask, 0) &
+       get_candidate_bit(live.early_version, version)) == 0) {
+    return;
+  }
+  context_.selections.move_provisional_selection(event, version);
+  const auto confirm_trips = [&](auto& bank, const auto& actuators) {
+    for (const auto actuator : actuators) {
+      if (const auto& trip = bank.get_last_trip(actuator);
+          trip && trip->event && is_same_loss(*trip->event, event)) {
+        bank.confirm_version(actuator, version, now);
+      }
+    }
+  };
+  confirm_trips(context_.breakers, context_.breakers.get_feeders());
+  confirm_trips(context_.units, context_.units.get_units());
 }
 
 void TripEngine::append_top_up(const LiveEvent& live, const EventPrefix& prefix,
@@ -404,7 +440,7 @@ void TripEngine::command_selection(const EventRecord& event, Version version, Ti
     if (event.id.is_test) {
       command_test(command, event, breakers.get_load_mw(feeder), now);
     } else {
-      breakers.trip(command, event, now, context_.commands, is_provisional);
+      breakers.trip(command, event, now, context_.outputs, is_provisional);
     }
   }
 }
@@ -435,17 +471,18 @@ void TripEngine::command_units(const EventRecord& event, Version version, TimePo
     if (event.id.is_test) {
       command_test(command, event, units.get_output_mw(unit), now);
     } else {
-      units.trip(command, event, now, context_.commands, is_provisional);
+      units.trip(command, event, now, context_.outputs, is_provisional);
     }
   }
 }
 
 void TripEngine::command_test(const BreakerCommand& command, const EventRecord& event,
                               float power_mw, TimePoint now) {
-  context_.commands.push_back(command);
-  context_.confirmations.add_trip({command.actuator, event.id, command.version, command.cause,
-                                   TripOutcome::tripped, now, power_mw},
-                                  event, now);
+  const TripOutcome outcome =
+      context_.outputs.send_command(command) ? TripOutcome::tripped : TripOutcome::blocked;
+  context_.confirmations.add_trip(
+      {command.actuator, event.id, command.version, command.cause, outcome, now, power_mw}, event,
+      now);
 }
 
 }  // namespace ras

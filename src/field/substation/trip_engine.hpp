@@ -51,6 +51,10 @@ class TripEngine {
     /// The local default's quota that waits until quota_release_at for the events in flight.
     std::int64_t held_quota_kw = 0;
     TimePoint quota_release_at = no_deadline;
+    /// The version that its first early trip names, and a mask around it of the versions that have
+    /// selected every early trip.
+    Version early_version = default_version;
+    std::uint16_t early_version_mask = 0;
   };
 
   bool is_live(const EventRecord& event, TimePoint now) const;
@@ -69,7 +73,11 @@ class TripEngine {
   bool is_held_until(TimePoint release_at, TimePoint now);
 
   /// Commands what every candidate version selects for the prefix's last event, which is held.
-  void command_early_targets(const EventPrefix& prefix, TimePoint now);
+  void command_early_targets(LiveEvent& live, const EventPrefix& prefix, TimePoint now);
+  /// Gives the event's early trips the version that has won, if that selected them too. An event
+  /// that was heard later can have taken them out of the final selection.
+  void confirm_early_trips(LiveEvent& live, const EventRecord& event, Version version,
+                           TimePoint now);
   void append_top_up(const LiveEvent& live, const EventPrefix& prefix, const CachedTable& table);
   /// For a substation that lacks the table.
   void append_bitmap_feeders(const LiveEvent& live, const TableId& table, TimePoint now);

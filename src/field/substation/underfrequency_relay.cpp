@@ -5,6 +5,7 @@
 
 #include "base/time_units.hpp"
 #include "field/substation/frequency_limits.hpp"
+#include "field/substation/substation_parameters.hpp"
 
 namespace ras {
 namespace {
@@ -21,7 +22,6 @@ constexpr double max_plausible_fall_hz_per_s = 2;
 /// No grid falls this far below the first stage so soon after crossing it. A transducer that fails
 /// to the end of its range does.
 constexpr float failure_depth_hz = 2;
-constexpr Duration max_failure_time = 200ms;
 /// A slow meter that crosses a stage by such a step follows the fall as closely as a fast one. So
 /// does a fast meter whose deadband, of up to half of this, makes it seem slow.
 constexpr float max_tracking_step_hz = 0.1F;
@@ -54,16 +54,18 @@ void UnderfrequencyRelay::observe(const PointSample& frequency, Duration now) {
   const bool had_measurement = previous.is_valid;
   const float step_hz = had_measurement ? previous.value - frequency.value : 0;
   const bool is_step_plausible =
-      step_hz <= max_plausible_fall_hz_per_s * to_seconds(max_frequency_scan);
+      step_hz <= max_plausible_fall_hz_per_s * to_seconds(SubstationParameters::max_frequency_scan);
   scan_.observe(frequency, now);
   const Duration expected_scan =
-      scan_.is_slow() ? max_frequency_scan
-                      : std::max(max_frequency_scan, scan_.get_interval().value_or(0ms));
+      scan_.is_slow()
+          ? SubstationParameters::max_frequency_scan
+          : std::max(SubstationParameters::max_frequency_scan, scan_.get_interval().value_or(0ms));
   if (frequency.is_valid) {
     crossed_at_ =
         frequency.value < first_stage_hz_ ? std::optional(crossed_at_.value_or(now)) : std::nullopt;
-    has_failed_transducer_ = crossed_at_ && frequency.value < first_stage_hz_ - failure_depth_hz &&
-                             (has_failed_transducer_ || now - *crossed_at_ <= max_failure_time);
+    has_failed_transducer_ =
+        crossed_at_ && frequency.value < first_stage_hz_ - failure_depth_hz &&
+        (has_failed_transducer_ || now - *crossed_at_ <= SubstationParameters::max_failure_time);
   }
   for (Element& element : elements_) {
     const bool is_below = frequency.is_valid && !has_failed_transducer_ &&
@@ -108,7 +110,7 @@ std::vector<FeederId> UnderfrequencyRelay::take_due_feeders(Duration now) {
   std::vector<FeederId> feeders;
   for (Element& element : elements_) {
     if (element.due_at && now >= *element.due_at &&
-        now - *std::exchange(element.due_at, std::nullopt) <= max_input_age) {
+        now - *std::exchange(element.due_at, std::nullopt) <= SubstationParameters::max_input_age) {
       element.has_operated = true;
       feeders.push_back(element.feeder);
     }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "admin/config/node_config.hpp"
+#include "config/node_config.hpp"
 #include "field/substation/frequency_scan.hpp"
 
 namespace ras {
@@ -19,10 +19,6 @@ namespace ras {
 /// So without a waiver, such a meter picks up only a stage that it crosses by a small step.
 class UnderfrequencyRelay {
  public:
-  /// A sample or a timer that has waited longer, as during a pause, may be of an excursion that has
-  /// ended.
-  static constexpr Duration max_input_age = 250ms;
-
   explicit UnderfrequencyRelay(std::span<const FeederConfig> feeders);
 
   void observe(const PointSample& frequency, Duration now);

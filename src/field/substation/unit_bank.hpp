@@ -23,10 +23,10 @@ class UnitBank {
   /// The epoch if this run has not commanded the unit.
   TimePoint get_last_command_time(UnitId unit) const;
 
-  /// Appends a trip command, unless the breaker is known to be open. It allocates only while an
-  /// earlier command has no outcome. is_provisional is as for BreakerBank.
+  /// Appends a trip command, unless the breaker is known to be open. is_provisional is as for
+  /// PendingTrips::add_command.
   void trip(const BreakerCommand& command, const std::optional<EventRecord>& event, TimePoint now,
-            std::vector<BreakerCommand>& commands, bool is_provisional = false);
+            OutputGate& outputs, bool is_provisional = false);
   void confirm_version(UnitId unit, Version version, TimePoint now);
   /// Returns the trips whose outcome has become known or has changed.
   std::vector<CommandedTrip> take_outcomes(TimePoint now);
@@ -37,30 +37,14 @@ class UnitBank {
   void shift_pending_trips(Duration step);
 
  private:
-  /// A command that can still open the breaker, or that has opened it and is not reported yet.
-  struct PendingTrip {
-    CommandedTrip trip;
-    TimePoint expires_at{};
-    TimePoint check_at{};
-    bool has_opened = false;
-    /// Until then the record's version can change.
-    TimePoint provisional_until{};
-  };
-
   struct Breaker {
-    /// A breaker that is closed this long after a command has failed.
-    Duration opening_timeout{};
     EarlierPosition position = EarlierPosition::unknown;
     /// The last value while the breaker was closed.
     float output_mw = 0;
     std::optional<CommandedTrip> last_trip;
-    /// Oldest first.
-    std::vector<PendingTrip> pending_trips;
+    PendingTrips pending_trips;
   };
 
-  /// Returns the outcome if it is new, and schedules the next check.
-  static std::optional<TripOutcome> check_outcome(const Breaker& breaker, PendingTrip& pending,
-                                                  TimePoint now);
   std::size_t get_index(UnitId unit) const {
     return std::ranges::lower_bound(units_, unit) - units_.begin();
   }

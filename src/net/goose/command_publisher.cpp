@@ -3,14 +3,10 @@
 #include <algorithm>
 
 #include "net/goose/command_data_set.hpp"
+#include "net/goose/goose_parameters.hpp"
 
 namespace ras::goose {
-namespace {
-
-/// A message outlives its commands by this long, which leaves time for their withdrawal to arrive.
-constexpr Duration withdrawal_time = 100ms;
-
-}  // namespace
+namespace {}  // namespace
 
 CommandPublisher::CommandPublisher(const Publication& publication, Duration min_interval,
                                    Duration max_interval, TimePoint now,
@@ -96,8 +92,8 @@ std::optional<Pdu> CommandPublisher::poll_message(TimePoint now) {
   // If this process dies, the devices must not hold a command for the heartbeat's time-to-live.
   if (last_expiry > now) {
     pdu.time_to_live =
-        std::min(pdu.time_to_live,
-                 std::chrono::ceil<std::chrono::milliseconds>(last_expiry - now + withdrawal_time));
+        std::min(pdu.time_to_live, std::chrono::ceil<std::chrono::milliseconds>(
+                                       last_expiry - now + GooseParameters::withdrawal_time));
   }
   return pdu;
 }

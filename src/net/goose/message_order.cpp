@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "net/goose/goose_parameters.hpp"
+
 namespace ras::goose {
 namespace {
 
@@ -44,7 +46,6 @@ Duration MessageOrder::get_max_change_age(const Pdu& pdu, TimePoint received_at)
 
 Duration MessageOrder::estimate_change_age(const Pdu& pdu, TimePoint received_at,
                                            std::optional<TimePoint> opened_at) const {
-  constexpr Duration scan_interval = 250ms;
   // Only a difference of the publisher's times is used, so its clock may have any offset.
   const Duration state_age = (received_at - state_received_at_) - (pdu.changed_at - changed_at_);
   const std::uint32_t missed_state_count = std::max(pdu.state_number - state_number_, 1U) - 1;
@@ -56,8 +57,8 @@ Duration MessageOrder::estimate_change_age(const Pdu& pdu, TimePoint received_at
   if (opened_at && *opened_at > changed_at_ && *opened_at <= pdu.changed_at) {
     return std::min(min_age + (pdu.changed_at - *opened_at), max_age);
   }
-  const Duration missed_time =
-      std::min<Duration>(max_age - min_age, missed_state_count * scan_interval);
+  const Duration missed_time = std::min<Duration>(
+      max_age - min_age, missed_state_count * GooseParameters::analogue_scan_interval);
   // An input can have changed in any of the missed states. The middle one decides whether the
   // change is recent. An old one gets the earliest date, so that all its effects come after it.
   constexpr Duration max_recent_age = 1s;

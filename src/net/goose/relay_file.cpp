@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "net/goose/goose_parameters.hpp"
+
 namespace ras {
 namespace {
 
@@ -29,7 +31,7 @@ ElementSettings read_settings(const TomlValue& table) {
   }
   if (const auto delay = table.find("power_loss_delay_ms")) {
     settings.power_loss_delay =
-        1ms * delay->as_integer<std::int64_t>(0, max_power_loss_delay / 1ms);
+        1ms * delay->as_integer<std::int64_t>(0, GooseParameters::max_power_loss_delay / 1ms);
   }
   return settings;
 }

@@ -69,9 +69,6 @@ struct ElementSettings {
   bool operator==(const ElementSettings&) const = default;
 };
 
-/// Outlasts a fault or a commutation failure, and the analogue scan that may have caught it.
-inline constexpr Duration max_power_loss_delay = 300ms;
-
 struct MonitoredElement {
   ElementSettings settings;
   /// The mapped inputs of each relay; none for a relay that the site lacks.

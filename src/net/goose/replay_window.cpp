@@ -3,15 +3,12 @@
 #include <algorithm>
 #include <utility>
 
+#include "net/goose/goose_parameters.hpp"
+
 namespace ras::goose {
 namespace {
 
 constexpr std::size_t max_range_count = 64;
-constexpr Duration min_range_duration = 1s;
-/// Allows for a publisher that stamps TAI instead of UTC.
-constexpr Duration max_clock_offset = 60s;
-/// A clock that a restart has reset is further behind than this.
-constexpr Duration max_state_age = std::chrono::days(90);
 
 }  // namespace
 
@@ -40,20 +37,20 @@ void ReplayWindow::add_message(const Pdu& pdu, TimePoint received_at) {
     ranges_.back().sequence_number = pdu.sequence_number;
     return;
   }
-  if (std::chrono::abs(received_at - pdu.changed_at) > max_clock_offset) {
+  if (std::chrono::abs(received_at - pdu.changed_at) > GooseParameters::max_clock_offset) {
     undated_ = {state, state, pdu.sequence_number};
     return;
   }
   if (const auto earlier = std::exchange(undated_, std::nullopt);
       earlier && ranges_.size() < max_range_count && earlier->last.is_before(state) &&
-      state.changed_at - earlier->last.changed_at < max_state_age) {
+      state.changed_at - earlier->last.changed_at < GooseParameters::max_state_age) {
     ranges_.push_back(*earlier);
   }
   max_changed_at_ = std::max(max_changed_at_, pdu.changed_at);
   Range added{state, state, pdu.sequence_number};
   if (!ranges_.empty() && ranges_.back().last.is_before(state)) {
     Range& latest = ranges_.back();
-    if (state.changed_at - latest.first.changed_at < min_range_duration) {
+    if (state.changed_at - latest.first.changed_at < GooseParameters::min_range_duration) {
       latest = {latest.first, state, pdu.sequence_number};
       return;
     }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "grid/detector_sites.hpp"
+#include "net/goose/goose_parameters.hpp"
 
 namespace ras {
 namespace {
@@ -173,7 +174,7 @@ StationLanConfig make_detector_lan_config(const GridModel& grid, std::uint32_t d
     // It backs up a far end that has no detectors. With one relay, one input would decide.
     if (contingency.kind != ContingencyKind::generator && !contingency.remote_detector_site &&
         relay_count > 1) {
-      settings.power_loss_delay = max_power_loss_delay;
+      settings.power_loss_delay = GooseParameters::max_power_loss_delay;
     }
     add_monitored_element(settings, relay_count, has_voltage, config);
   }

@@ -4,15 +4,12 @@
 
 #include "base/codec.hpp"
 #include "net/goose/command_publisher.hpp"
+#include "net/goose/goose_parameters.hpp"
 #include "net/goose/port.hpp"
 #include "net/goose/subscriber.hpp"
 
 namespace ras {
 namespace {
-
-/// A caller's time that goes back by more than this has been stepped.
-constexpr Duration min_clock_step = 50ms;
-constexpr Duration send_failure_delay = 100ms;
 
 /// A subscriber may discard a lower stNum until the last time-to-live has ended. This number rises
 /// faster than states follow each other, and takes 13 years to roll over.
@@ -48,7 +45,7 @@ struct StationLan::State {
   /// Keeps a backward step of the node's clock from postponing the timers.
   void observe_time(TimePoint now) {
     const Duration step = now - std::exchange(last_time, now);
-    if (step > -min_clock_step) {
+    if (step > -GooseParameters::min_clock_step) {
       return;
     }
     if (failing_since) {
@@ -221,7 +218,8 @@ bool StationLan::has_rejecting_bay() const {
 }
 
 bool StationLan::has_send_failure() const {
-  return state_->last_time - state_->failing_since.value_or(state_->last_time) > send_failure_delay;
+  return state_->last_time - state_->failing_since.value_or(state_->last_time) >
+         GooseParameters::send_failure_delay;
 }
 
 Bytes StationLan::encode_replay_windows() const {

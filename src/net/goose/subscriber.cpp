@@ -3,14 +3,11 @@
 #include <algorithm>
 
 #include "base/doubtful_position.hpp"
+#include "net/goose/goose_parameters.hpp"
 #include "net/goose/relay_mapping.hpp"
 
 namespace ras::goose {
 namespace {
-
-/// The heartbeat's time-to-live, which applies after a fast repeat too, counts only up to this.
-constexpr Duration max_extended_time_to_live = 10s;
-constexpr Duration rejection_persistence = 1s;
 
 bool has_mapped_types(const PointMapping& mapping, std::span<const Member> members) {
   return get_number(members[mapping.value]) &&
@@ -71,7 +68,8 @@ PointSample read_sample(const PointMapping& mapping, std::span<const Member> mem
 }  // namespace
 
 Subscriber::Subscriber(Subscription subscription, TimePoint now)
-    : subscription_(std::move(subscription)), expires_at_(now + first_message_timeout) {
+    : subscription_(std::move(subscription)),
+      expires_at_(now + GooseParameters::first_message_timeout) {
   for (const PointMapping& mapping : subscription_.points) {
     samples_.push_back({.point = mapping.point, .is_valid = false});
   }
@@ -104,7 +102,7 @@ Subscriber::Result Subscriber::handle_message(const Pdu& pdu, TimePoint received
       pdu, received_at, find_opening_time(subscription_.relays, members));
   order_.accept(pdu, received_at);
   const Duration time_to_live = extend_time_to_live(*order_.get_expiry() - received_at);
-  expires_at_ = received_at + time_to_live + time_to_live_margin;
+  expires_at_ = received_at + time_to_live + GooseParameters::time_to_live_margin;
   is_expired_ = false;
   read_command_statuses(members, received_at);
   // Retransmissions are decoded too, so a change whose first message was lost is still seen.
@@ -117,8 +115,9 @@ Subscriber::Result Subscriber::handle_message(const Pdu& pdu, TimePoint received
 }
 
 Duration Subscriber::extend_time_to_live(Duration time_to_live) {
-  longest_time_to_live_ = std::max(is_expired_ ? 0us : longest_time_to_live_,
-                                   std::min(time_to_live, max_extended_time_to_live));
+  longest_time_to_live_ =
+      std::max(is_expired_ ? 0us : longest_time_to_live_,
+               std::min(time_to_live, GooseParameters::max_extended_time_to_live));
   return std::max(time_to_live, longest_time_to_live_);
 }
 
@@ -129,7 +128,7 @@ void Subscriber::read_command_statuses(std::span<const Member> members, TimePoin
   rejecting_since_ =
       is_accepting ? std::nullopt : std::optional(rejecting_since_.value_or(received_at));
   has_lasting_rejection_ =
-      rejecting_since_ && received_at - *rejecting_since_ >= rejection_persistence;
+      rejecting_since_ && received_at - *rejecting_since_ >= GooseParameters::rejection_persistence;
 }
 
 bool Subscriber::has_point(PointId point) const {

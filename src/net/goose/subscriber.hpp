@@ -7,13 +7,6 @@
 
 namespace ras::goose {
 
-/// A publisher that has not been heard this long after the start is reported as expired.
-inline constexpr Duration first_message_timeout = 10s;
-
-/// An input stays valid for this long after its time-to-live. It covers a late message, and a lost
-/// one from a publisher whose heartbeat has not been seen yet.
-inline constexpr Duration time_to_live_margin = 500ms;
-
 /// The state machine of one subscription. It does no I/O, and allocates only when built.
 ///
 /// One lost message never invalidates the samples, so it restarts no timer that they feed. While a

@@ -64,15 +64,6 @@ void EventLoop::unwatch(int descriptor) {
   has_removed_watches_ = true;
 }
 
-void EventLoop::set_paused(int descriptor, bool is_paused) {
-  for (const auto& existing : watches_) {
-    if (existing->descriptor == descriptor) {
-      epoll_event event{is_paused ? 0U : EPOLLIN, {.ptr = existing.get()}};
-      check_system_call(epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, descriptor, &event), "epoll_ctl");
-    }
-  }
-}
-
 void EventLoop::watch_signals(std::initializer_list<int> signals,
                               std::function<void(int)> handler) {
   block_signals(signals);

@@ -34,8 +34,6 @@ class EventLoop {
   void watch(int descriptor, int priority, Handler handler);
   /// May be called from any handler. Call it before closing the descriptor.
   void unwatch(int descriptor);
-  /// While it is paused, a watched descriptor neither ends a wait nor has its handler called.
-  void set_paused(int descriptor, bool is_paused);
   /// Blocks the signals and passes each one that arrives to the handler. Call it at most once.
   void watch_signals(std::initializer_list<int> signals, std::function<void(int)> handler);
   /// The process that sent the latest signal; 0 for the kernel or another PID namespace.

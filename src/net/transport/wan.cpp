@@ -25,7 +25,7 @@ UdpOptions make_options(TrafficClass traffic_class, bool is_received) {
           .receive_buffer_bytes = is_received ? receive_buffer_bytes : 0,
           .send_buffer_bytes = buffer_bytes,
           .has_timestamps = is_received && traffic_class != TrafficClass::control,
-          .has_receive_offload = is_received && traffic_class != TrafficClass::control};
+          .has_receive_offload = is_received};
 }
 
 Endpoint add_port_offset(Endpoint endpoint, TrafficClass traffic_class) {
@@ -248,14 +248,6 @@ void Wan::watch(EventLoop& loop, TrafficClass traffic_class, const DatagramHandl
   }
 }
 
-void Wan::set_paused(EventLoop& loop, TrafficClass traffic_class, bool is_paused) const {
-  for (std::size_t plane = 0; plane < plane_count; ++plane) {
-    for (const UdpSocket& socket : get_channel(traffic_class, plane).sockets) {
-      loop.set_paused(socket.get_descriptor(), is_paused);
-    }
-  }
-}
-
 std::size_t Wan::poll(TrafficClass traffic_class, ReceiveBatch& batch,
                       const DatagramHandler& handler, Planes planes) const {
   std::size_t count = 0;
@@ -272,9 +264,6 @@ std::size_t Wan::poll(TrafficClass traffic_class, ReceiveBatch& batch,
 }
 
 ReceiveBatch Wan::make_batch(TrafficClass traffic_class) {
-  if (traffic_class == TrafficClass::control) {
-    return ReceiveBatch();
-  }
   return ReceiveBatch(traffic_class == TrafficClass::telemetry ? 64 : 16, max_udp_payload_size);
 }
 

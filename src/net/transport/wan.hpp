@@ -46,8 +46,6 @@ class Wan {
   /// Datagram::received_at. The Wan must outlive the loop's last run_once.
   void watch(EventLoop& loop, TrafficClass traffic_class, const DatagramHandler& handler,
              Planes planes = Planes::both) const;
-  /// Suspends or resumes that. The owner calls poll meanwhile.
-  void set_paused(EventLoop& loop, TrafficClass traffic_class, bool is_paused) const;
 
   /// Has the loop join the multicast groups whenever an address is added to the host, so that a
   /// plane that was down at the start, or whose interface was replaced, comes into use.

@@ -27,8 +27,8 @@ namespace ras {
 TimePoint get_successor_time(const TableId& table, const TableHeader& header);
 /// The first multiple of timing::table_period after time.
 TimePoint get_next_slot(TimePoint time);
-/// From format level 1, a table activates at least this long after its proposal. That covers its
-/// commit and its push on the longest paths.
+/// From format level 1, a scheduled table activates at least this long after its proposal. That
+/// covers its commit and its push on the longest paths.
 Duration get_activation_lead();
 /// No lease is valid for longer, so one that claims to be is from before a step of the time.
 Duration get_max_lease_duration();

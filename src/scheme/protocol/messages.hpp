@@ -11,6 +11,7 @@
 #include "scheme/protocol/breaker_opening.hpp"
 #include "scheme/protocol/element_status.hpp"
 #include "scheme/protocol/format_level.hpp"
+#include "scheme/protocol/output_switch.hpp"
 #include "scheme/protocol/roster_messages.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/default_state.hpp"
@@ -156,7 +157,10 @@ struct Telemetry {
   RAS_FIELDS(samples)
 };
 
-enum class TripOutcome : std::uint8_t { tripped, breaker_failed };
+/// blocked, from format level 1: the substation was monitor-only, and gave no command.
+enum class TripOutcome : std::uint8_t { tripped, breaker_failed, blocked };
+inline constexpr std::array<std::string_view, 3> trip_outcome_names = {"tripped", "breaker_failed",
+                                                                       "blocked"};
 
 /// A breaker's position just before a command, as its substation knew it.
 enum class EarlierPosition : std::uint8_t { unknown, closed, open };
@@ -476,12 +480,14 @@ struct Heartbeat {
   bool receives_no_tables = false;
   /// From a detector: the lease that it holds. It never uses an earlier one again.
   std::optional<LeaseId> acknowledged_lease;
+  /// From a substation: the position that a restart would find.
+  OutputSwitch output_switch;
 
   RAS_FIELDS(sent_at, time_request, newest_table, newest_table_received_at, default_table,
              alarm_mask, drop_counts, key_epochs, failed_paths, timing_digest, elements,
              provisioned_model, openings, is_close_blocked, journal_version, failed_restoration_at,
              unclosed_feeders, supported_format_level, exemptions, needs_frequency,
-             frequency_scan_ms, receives_no_tables, acknowledged_lease)
+             frequency_scan_ms, receives_no_tables, acknowledged_lease, output_switch)
 };
 
 /// To the sender of a Heartbeat that has a time_request.

@@ -56,8 +56,12 @@ bool is_retained(const TableId& table, const TableId& newest) {
   return table > newest || (age >= 0us && age <= timing::table_retention);
 }
 
+std::size_t count_fragments(const TableImage& image) {
+  return split_sections(image).size();
+}
+
 bool can_split_into_fragments(const TableImage& image) {
-  return split_sections(image).size() <= std::size_t{1} << max_proof_length;
+  return count_fragments(image) <= std::size_t{1} << max_proof_length;
 }
 
 std::vector<TableFragment> split_into_fragments(const TableImage& image) {

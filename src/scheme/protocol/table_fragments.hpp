@@ -5,6 +5,7 @@
 #include "scheme/protocol/digest.hpp"
 #include "scheme/protocol/event_sources.hpp"
 #include "scheme/protocol/format_level.hpp"
+#include "scheme/protocol/output_switch.hpp"
 #include "scheme/table/default_state.hpp"
 
 namespace ras {
@@ -40,6 +41,8 @@ struct TableHeader {
   /// The contingencies of other islands, in ascending order. The local default's shares are on the
   /// main one, and do not make up for them.
   std::vector<ContingencyId> island_contingencies;
+  /// It applies from the table's arrival, and outlasts the table.
+  OutputSwitch output_switch;
 
   ZoneId get_substation_zone(SubstationId substation, ZoneId provisioned_zone) const {
     const auto listed = substation_zones.find(substation);
@@ -49,7 +52,7 @@ struct TableHeader {
   RAS_FIELDS(activation_time, removed_field, covered_counts, default_table, recloses_feeders,
              removed_field, removed_field, default_state, event_sources, default_gaps,
              protected_feeders, substation_zones, unheard_detectors, format_level,
-             island_contingencies)
+             island_contingencies, output_switch)
 };
 
 /// The part of a table that field nodes receive, encoded by table/table_codec.hpp. A local
@@ -72,6 +75,8 @@ using SharedFragments = std::shared_ptr<const std::vector<TableFragment>>;
 
 /// Returns the fragments in section order, with their hash tree proofs and no signature yet.
 std::vector<TableFragment> split_into_fragments(const TableImage& image);
+/// As many as split_into_fragments returns.
+std::size_t count_fragments(const TableImage& image);
 /// The precondition of split_into_fragments: false if the image needs too many fragments.
 bool can_split_into_fragments(const TableImage& image);
 /// Checks a fragment against its manifest's root. Authenticator::open calls this.

@@ -11,14 +11,14 @@ TableImage make_table_image(const ArmingTable& table) {
   return image;
 }
 
-std::optional<ArmingTable> decode_arming_table(const TableImage& image) {
-  auto common = decode_common_section(image.common);
+std::optional<ArmingTable> decode_arming_table(const TableImage& image, ListForm form) {
+  auto common = decode_common_section(image.common, form);
   if (!common || common->zone_count != image.zones.size()) {
     return std::nullopt;
   }
   ArmingTable table{.common = std::move(*common)};
   for (const Bytes& bytes : image.zones) {
-    auto zone = decode_zone_section(table.common, bytes);
+    auto zone = decode_zone_section(table.common, bytes, form);
     if (!zone || zone->zone != table.zones.size()) {
       return std::nullopt;
     }

@@ -7,6 +7,7 @@ namespace ras {
 
 /// Fills TableImage::common and TableImage::zones; the caller sets id and header.
 TableImage make_table_image(const ArmingTable& table);
-std::optional<ArmingTable> decode_arming_table(const TableImage& image);
+std::optional<ArmingTable> decode_arming_table(const TableImage& image,
+                                               ListForm form = ListForm::unpacked);
 
 }  // namespace ras

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
@@ -13,6 +14,9 @@
 #include "base/unit_id.hpp"
 
 namespace ras {
+
+class PackedConstraints;
+class PackedStormTerms;
 
 enum class ContingencyState : std::uint8_t { armed, disarmed, test, out_of_service };
 inline constexpr std::array<std::string_view, 4> contingency_state_names = {
@@ -81,6 +85,16 @@ struct ArmedUnit {
   bool operator==(const ArmedUnit&) const = default;
 };
 
+/// The further units that a line trips if its partner is lost too, in either order.
+struct PairUnits {
+  /// A line with a higher ID, and a loss of 0.
+  ContingencyId partner = 0;
+  /// Indices into CommonSection::units, in ascending order.
+  std::vector<std::uint32_t> units;
+
+  bool operator==(const PairUnits&) const = default;
+};
+
 struct ContingencyRule {
   ContingencyState state = ContingencyState::armed;
   /// Supply that the contingency removes, times its gain, in balance units.
@@ -112,6 +126,8 @@ struct ContingencyRule {
   /// The number of generators that its loss includes. 1 unless it is a radial line in a table that
   /// arms units.
   std::uint32_t source_count = 1;
+  /// In ascending order of partner. Only a line with a loss of 0 has any.
+  std::vector<PairUnits> pair_units;
 
   bool operator==(const ContingencyRule&) const = default;
 };
@@ -138,6 +154,8 @@ struct StormBudget {
   /// The sets with an export whose whole entry exceeds the budget, in ascending order and with no
   /// weight. No prefix of two or more events that contains one is assured.
   std::vector<Term> unassured_sets;
+  /// On a field node, it can stand in place of terms and overlaps, which are then empty.
+  std::shared_ptr<const PackedStormTerms> packed_terms;
 
   bool operator==(const StormBudget&) const = default;
 };
@@ -198,6 +216,8 @@ struct ZoneSection {
   std::vector<Constraint> constraints;
   /// Parallel to balance_feeders, in balance units. Empty in the tables of format level 0.
   std::vector<std::uint32_t> balance_loads;
+  /// On a field node, it can stand in place of constraints, which is then empty.
+  std::shared_ptr<const PackedConstraints> packed_constraints;
 
   bool operator==(const ZoneSection&) const = default;
 };

@@ -1,5 +1,6 @@
 #include "scheme/table/column_codec.hpp"
 
+#include <bit>
 #include <utility>
 
 #include "base/codec.hpp"
@@ -18,14 +19,17 @@ struct EncodedSection {
   RAS_FIELDS(format_version, columns)
 };
 
-/// Reads the MessagePack arrays and integers of an EncodedSection. Every node decodes every table,
-/// and the library's object tree would be over half of that cost.
+/// In a packed section, each of EncodedSection::columns has these values, and the bytes follow.
+enum LayoutField : std::uint8_t { layout_size, layout_width, layout_minimum, layout_field_count };
+
+/// Reads the MessagePack arrays and integers of an EncodedSection, without the library's object
+/// tree, which would take 24 bytes for each.
 class IntegerParser {
  public:
   explicit IntegerParser(ByteView bytes)
       : begin_(bytes.data()), next_(bytes.data()), end_(bytes.data() + bytes.size()) {}
 
-  bool is_complete() const { return is_valid_ && next_ == end_; }
+  bool is_valid() const { return is_valid_; }
   std::size_t get_offset() const { return static_cast<std::size_t>(next_ - begin_); }
 
   /// At most the number of bytes that remain; 0 after a failure.
@@ -89,16 +93,44 @@ class IntegerParser {
   bool is_valid_ = true;
 };
 
+/// Returns the layouts, and appends one part to parts for each byte of each column's width.
+Columns pack_columns(const Columns& columns, std::vector<Bytes>& parts) {
+  Columns layouts;
+  layouts.reserve(columns.size());
+  for (const std::vector<std::int64_t>& column : columns) {
+    const auto [minimum, maximum] =
+        column.empty() ? std::ranges::minmax_result<std::int64_t>{} : std::ranges::minmax(column);
+    const auto get_offset = [base = static_cast<std::uint64_t>(minimum)](std::int64_t value) {
+      return static_cast<std::uint64_t>(value) - base;
+    };
+    const auto width = static_cast<int>((std::bit_width(get_offset(maximum)) + 7) / 8);
+    layouts.push_back({std::ssize(column), width, minimum});
+    for (int byte = 0; byte < width; ++byte) {
+      std::ranges::transform(column, parts.emplace_back(column.size()).begin(),
+                             [&](std::int64_t value) { return get_offset(value) >> (8 * byte); });
+    }
+  }
+  return layouts;
+}
+
 }  // namespace
 
 Bytes encode_columns(const Columns& columns, std::uint32_t format_version) {
   return compress_bytes(encode(EncodedSection{format_version, columns}));
 }
 
-ColumnReader::ColumnReader(ByteView bytes, std::initializer_list<std::size_t> column_counts)
-    : columns_(std::max(column_counts)),
-      content_(decompress_bytes(bytes, max_section_size).value_or(Bytes{})) {
-  IntegerParser parser(content_);
+Bytes encode_packed_columns(const Columns& columns, std::uint32_t format_version) {
+  std::vector<Bytes> parts(1);
+  const EncodedSection header{format_version, pack_columns(columns, parts)};
+  parts.front() = encode(header);
+  return compress_parts(parts);
+}
+
+ColumnReader::ColumnReader(ByteView bytes, std::initializer_list<std::size_t> column_counts,
+                           std::uint32_t first_packed_version)
+    : columns_(std::max(column_counts)) {
+  Bytes content = decompress_bytes(bytes, max_section_size).value_or(Bytes{});
+  IntegerParser parser(content);
   if (parser.read_array_size() != 2) {
     return;
   }
@@ -108,28 +140,54 @@ ColumnReader::ColumnReader(ByteView bytes, std::initializer_list<std::size_t> co
       column_count != std::data(column_counts)[format_version - 1]) {
     return;
   }
-  for (Column& column : std::span(columns_).first(column_count)) {
-    const std::size_t size = parser.read_array_size();
-    const std::size_t begin = parser.get_offset();
-    for (std::size_t index = 0; index < size; ++index) {
-      parser.read_integer();
-    }
-    column = {begin, parser.get_offset(), static_cast<std::int64_t>(size)};
+  Columns columns(column_count);
+  for (std::vector<std::int64_t>& column : columns) {
+    column.resize(parser.read_array_size());
+    std::ranges::generate(column, [&] { return parser.read_integer(); });
   }
-  is_valid_ = parser.is_complete();
+  const std::size_t offset = parser.get_offset();
+  const bool is_packed = format_version >= first_packed_version;
+  if (!parser.is_valid() || (!is_packed && offset != content.size())) {
+    return;
+  }
+  if (!is_packed) {
+    std::vector<Bytes> parts;
+    columns = pack_columns(columns, parts);
+    for (const Bytes& part : parts) {
+      content.insert(content.end(), part.begin(), part.end());
+    }
+  }
+  content_ = std::make_shared<const Bytes>(std::move(content));
+  is_valid_ = assign_columns(columns, offset);
   format_version_ = is_valid_ ? static_cast<std::uint32_t>(format_version) : 0;
 }
 
-std::int64_t ColumnReader::take_wide_value(Column& column) const {
-  IntegerParser parser(ByteView(content_).subspan(column.next));
-  const std::int64_t value = parser.read_integer();
-  column.next += parser.get_offset();
-  return value;
+bool ColumnReader::assign_columns(const Columns& layouts, std::size_t offset) {
+  // A column of equal values takes no bytes.
+  std::size_t value_count = 0;
+  for (std::size_t index = 0; index < layouts.size(); ++index) {
+    const std::vector<std::int64_t>& layout = layouts[index];
+    if (layout.size() != layout_field_count) {
+      return false;
+    }
+    const auto size = static_cast<std::size_t>(layout[layout_size]);
+    const auto width = static_cast<std::size_t>(layout[layout_width]);
+    if (size > max_section_size - value_count || width > sizeof(std::int64_t) ||
+        size * width > content_->size() - offset) {
+      return false;
+    }
+    columns_[index].values = {content_->data() + offset, size, width, layout[layout_minimum]};
+    offset += size * width;
+    value_count += size;
+  }
+  return offset == content_->size();
 }
 
 std::size_t ColumnReader::read_count(std::size_t column, std::size_t item_column) {
-  const std::uint32_t count = read(column, 0, 0, columns_[item_column].unclaimed_count + 1);
-  columns_[item_column].unclaimed_count -= count;
+  Column& items = columns_[item_column];
+  const std::uint32_t count =
+      read(column, 0, 0, static_cast<std::int64_t>(items.values.size - items.claimed_count) + 1);
+  items.claimed_count += count;
   return count;
 }
 
@@ -140,9 +198,17 @@ std::uint32_t ColumnReader::read_ascending(std::size_t column, std::int64_t& nex
   return value;
 }
 
+PackedColumn ColumnReader::take_column(std::size_t column, std::size_t size) {
+  Column& source = columns_[column];
+  require(source.values.size == size);
+  source.next = source.values.size;
+  return source.values;
+}
+
 bool ColumnReader::is_complete() const {
-  return is_valid_ && std::ranges::all_of(
-                          columns_, [](const Column& column) { return column.next == column.end; });
+  return is_valid_ && std::ranges::all_of(columns_, [](const Column& column) {
+           return column.next == column.values.size;
+         });
 }
 
 }  // namespace ras

@@ -3,6 +3,7 @@
 // A section is a few columns of small integers. Values of one kind stand together and sorted
 // lists are stored as differences, which is what makes a section compress.
 
+#include <memory>
 #include <optional>
 
 #include "base/bytes.hpp"
@@ -11,24 +12,50 @@ namespace ras {
 
 using Columns = std::vector<std::vector<std::int64_t>>;
 
+/// As MessagePack integers.
 Bytes encode_columns(const Columns& columns, std::uint32_t format_version = 1);
+/// As PackedColumn reads them.
+Bytes encode_packed_columns(const Columns& columns, std::uint32_t format_version);
+
+/// A view of fixed-width integers: the low byte of each, then the second byte of each, and so on.
+struct PackedColumn {
+  const std::uint8_t* bytes = nullptr;
+  std::size_t size = 0;
+  /// In bytes. 0 if all values are equal.
+  std::size_t width = 0;
+  /// Is added to each stored value.
+  std::int64_t minimum = 0;
+
+  /// Requires index < size.
+  std::int64_t operator[](std::size_t index) const {
+    auto value = static_cast<std::uint64_t>(minimum);
+    for (std::size_t byte = 0; byte < width; ++byte) {
+      value += std::uint64_t{bytes[byte * size + index]} << (8 * byte);
+    }
+    return static_cast<std::int64_t>(value);
+  }
+};
 
 /// Reads each column from its start. After any failure is_complete() is false and every read
 /// returns its minimum, so a decoder can run to its end and check once.
 class ColumnReader {
  public:
-  /// column_counts is by format version, from 1, in ascending order.
-  ColumnReader(ByteView bytes, std::initializer_list<std::size_t> column_counts);
+  /// column_counts is by format version, from 1, in ascending order. The versions from
+  /// first_packed_version are those of encode_packed_columns.
+  ColumnReader(ByteView bytes, std::initializer_list<std::size_t> column_counts,
+               std::uint32_t first_packed_version = UINT32_MAX);
 
   /// 0 if the bytes are not a section.
   std::uint32_t get_format_version() const { return format_version_; }
+  /// Owns the bytes of every PackedColumn of this reader.
+  const std::shared_ptr<const Bytes>& get_content() const { return content_; }
 
   /// Returns base plus the column's next value, which must lie in [minimum, end).
   std::uint32_t read(std::size_t column, std::int64_t base = 0, std::int64_t minimum = 0,
                      std::int64_t end = std::int64_t{1} << 32) {
     Column& source = columns_[column];
-    if (is_valid_ && source.next < source.end) {
-      const std::int64_t difference = take_value(source);
+    if (is_valid_ && source.next < source.values.size) {
+      const std::int64_t difference = source.values[source.next++];
       if (difference >= minimum - base && difference < end - base) {
         return static_cast<std::uint32_t>(base + difference);
       }
@@ -40,6 +67,8 @@ class ColumnReader {
   std::size_t read_count(std::size_t column, std::size_t item_column);
   /// The next item of a strictly ascending list; next is one more than the previous item.
   std::uint32_t read_ascending(std::size_t column, std::int64_t& next, std::int64_t end);
+  /// Takes a whole column, which must have size values, without checking them.
+  PackedColumn take_column(std::size_t column, std::size_t size);
   void require(bool condition) { is_valid_ = is_valid_ && condition; }
 
   /// Whether nothing failed and every value was read.
@@ -47,29 +76,17 @@ class ColumnReader {
 
  private:
   struct Column {
-    /// Its unread values, as offsets in content_.
+    PackedColumn values;
     std::size_t next = 0;
-    std::size_t end = 0;
-    /// Items that read_count has not promised yet. Bounds what a decoder allocates.
-    std::int64_t unclaimed_count = 0;
+    /// Items that read_count has promised. Bounds what a decoder allocates.
+    std::size_t claimed_count = 0;
   };
 
-  /// The constructor has checked that the bytes at column.next are an integer.
-  std::int64_t take_value(Column& column) const {
-    const auto first_byte = static_cast<std::int8_t>(content_[column.next]);
-    if (first_byte < min_one_byte_value) {
-      return take_wide_value(column);
-    }
-    ++column.next;
-    return first_byte;
-  }
-  std::int64_t take_wide_value(Column& column) const;
-
-  static constexpr std::int8_t min_one_byte_value = -32;
+  /// Returns false unless the layouts describe exactly the bytes of content_ from offset.
+  bool assign_columns(const Columns& layouts, std::size_t offset);
 
   std::vector<Column> columns_;
-  /// Read in place: as 64-bit values, a section would take more memory than its decoded table.
-  Bytes content_;
+  std::shared_ptr<const Bytes> content_;
   std::uint32_t format_version_ = 0;
   bool is_valid_ = false;
 };

@@ -4,6 +4,7 @@
 #include <climits>
 #include <utility>
 
+#include "scheme/table/packed_lists.hpp"
 #include "scheme/table/radial_chain.hpp"
 #include "scheme/table/unit_rule.hpp"
 
@@ -34,7 +35,8 @@ class ActiveSet {
       member_filter_.set(member % member_filter_.size());
     }
     has_units_ = !common.units.empty() && std::ranges::any_of(relieved_, [&](ContingencyId id) {
-      return is_active(id) && !common.contingencies[id].units.empty();
+      return is_active(id) && !(common.contingencies[id].units.empty() &&
+                                common.contingencies[id].pair_units.empty());
     });
     find_alternative_lines();
     if (relieved_.size() < contingencies.size()) {
@@ -160,6 +162,9 @@ class ActiveSet {
     mark_feeders(zone.balance_feeders, balance_level);
     for (const Constraint& constraint : zone.constraints) {
       mark_feeders(constraint.feeders, compute_level(constraint.terms));
+    }
+    if (zone.packed_constraints) {
+      mark_packed_feeders(*zone.packed_constraints, out);
     }
     std::size_t count = 0;
     for (std::size_t index = 0; index < out.size(); ++index) {
@@ -330,16 +335,34 @@ class ActiveSet {
   }
 
   std::int64_t sum_storm_terms(std::size_t size, ContingencyId first) const {
-    return static_cast<std::int64_t>(compute_level(find_terms(common_.storm.terms, size, first)));
+    const auto& packed = common_.storm.packed_terms;
+    return static_cast<std::int64_t>(
+        packed ? packed->sum_weights(size, first, [&](auto id) { return is_member(id); })
+               : compute_level(find_terms(common_.storm.terms, size, first)));
   }
 
   /// Subtracting one overlap for each member keeps the sum an upper bound on the union.
   std::int64_t find_max_overlap(ContingencyId first) const {
+    if (const auto& packed = common_.storm.packed_terms) {
+      return packed->find_max_overlap(first, [&](auto id) { return is_member(id); });
+    }
     std::uint64_t overlap = 0;
     for (const Term& term : find_terms(common_.storm.overlaps, 2, first)) {
       overlap = std::max(overlap, compute_level({&term, 1}));
     }
     return static_cast<std::int64_t>(overlap);
+  }
+
+  void mark_packed_feeders(const PackedConstraints& packed, std::span<FeederId> flags) const {
+    for (std::size_t constraint = 0; constraint < packed.get_count(); ++constraint) {
+      const std::uint64_t level = packed.compute_level(constraint, relieved_.size(),
+                                                       [&](auto id) { return is_member(id); });
+      packed.visit_feeders(constraint, level, [&](const ArmedFeeder& armed) {
+        if (armed.feeder_index < flags.size()) {
+          flags[armed.feeder_index] = 1;
+        }
+      });
+    }
   }
 
   bool is_member(ContingencyId id) const {
@@ -359,7 +382,7 @@ class ActiveSet {
   const CommonSection& common_;
   /// False if the contingencies are a set, in which no event follows another.
   bool is_ordered_;
-  /// Whether a relieved member trips a unit.
+  /// Whether a relieved member trips a unit, by itself or with some partner.
   bool has_units_ = false;
   std::span<const ContingencyId> relieved_;
   bool is_test_;

@@ -1,6 +1,9 @@
 #include "scheme/table/table_codec.hpp"
 
+#include <utility>
+
 #include "scheme/table/column_codec.hpp"
+#include "scheme/table/packed_lists.hpp"
 #include "scheme/table/unit_codec.hpp"
 
 namespace ras {
@@ -9,10 +12,11 @@ namespace {
 constexpr std::int64_t id_end = std::int64_t{1} << 32;
 constexpr std::uint32_t storm_format_version = 2;
 constexpr std::uint32_t radial_format_version = 3;
-/// The version alone states CommonSection::uses_running_maximum.
+/// The version alone states CommonSection::uses_running_maximum. It is the first that is packed.
 constexpr std::uint32_t running_maximum_format_version = 4;
 /// Format 4, followed by the columns of unit_codec.hpp.
 constexpr std::uint32_t unit_format_version = 5;
+/// The first that is packed.
 constexpr std::uint32_t zone_load_format_version = 2;
 
 enum CommonColumn : std::uint8_t {
@@ -35,10 +39,11 @@ enum CommonColumn : std::uint8_t {
   min_powers,
   // Format 3 adds these: one more than the ID, or 0 for none.
   radial_lines,
-  // Format 4 adds the signed balance.
+  // Format 4 adds the signed balance. Its storm_term columns have the unassured sets alone.
   max_powers,
   max_excesses,
-  common_column_count,
+  packed_storm_terms,
+  common_column_count = packed_storm_terms + PackedStormTerms::column_count,
 };
 
 enum ZoneColumn : std::uint8_t {
@@ -46,13 +51,16 @@ enum ZoneColumn : std::uint8_t {
   feeder_ids,
   feeder_indices,
   thresholds,
+  // Format 1 continues with these.
   constraint_ids,
   term_sizes,
   term_members,
   term_weights,
-  // Format 2 adds each balance feeder's load, less the distance to the zone's next threshold.
-  balance_loads,
-  zone_column_count,
+  unpacked_zone_column_count,
+  // Format 2 has each balance feeder's load, less the distance to the zone's next threshold.
+  balance_loads = constraint_ids,
+  packed_constraints,
+  zone_column_count = packed_constraints + PackedConstraints::column_count,
 };
 
 struct TermColumns {
@@ -130,6 +138,27 @@ std::vector<Term> read_terms(ColumnReader& reader, const TermColumns& layout,
   return terms;
 }
 
+void append_constraints(Columns& columns, const std::vector<Constraint>& constraints) {
+  std::int64_t next_id = 0;
+  for (const Constraint& constraint : constraints) {
+    append_ascending(columns[constraint_ids], next_id, constraint.id);
+    append_terms(columns, zone_term_columns, constraint.terms);
+    append_armed_feeders(columns, constraint.feeders);
+  }
+}
+
+void read_constraints(ColumnReader& reader, std::int64_t contingency_count, ZoneSection& zone) {
+  std::int64_t next_id = 0;
+  for (Constraint& constraint : zone.constraints) {
+    constraint.id = reader.read_ascending(constraint_ids, next_id, id_end);
+    constraint.terms = read_terms(reader, zone_term_columns, contingency_count);
+    // The entry rule stops at the first term that is too large.
+    reader.require(std::ranges::is_sorted(
+        constraint.terms, {}, [](const Term& term) { return term.contingencies.size(); }));
+    constraint.feeders = read_armed_feeders(reader, std::ssize(zone.feeders));
+  }
+}
+
 ContingencyRule read_contingency_rule(ColumnReader& reader, std::int64_t segment_count) {
   ContingencyRule rule;
   rule.state = ContingencyState(reader.read(states, 0, 0, contingency_state_names.size()));
@@ -158,6 +187,9 @@ void append_storm_budget(Columns& columns, const CommonSection& common) {
     columns[min_powers].push_back(rule.min_power_kw);
     columns[responses].push_back(rule.response_permille);
   }
+  if (common.uses_running_maximum) {
+    return PackedStormTerms::append_lists(common, std::span(columns).subspan(packed_storm_terms));
+  }
   append_terms(columns, storm_term_columns, storm.terms);
   append_terms(columns, storm_term_columns, storm.overlaps);
 }
@@ -172,6 +204,11 @@ void read_storm_budget(ColumnReader& reader, CommonSection& common) {
     rule.power_kw = reader.read(powers);
     rule.min_power_kw = reader.read(min_powers, 0, 0, std::int64_t{rule.power_kw} + 1);
     rule.response_permille = reader.read(responses, 0, 0, 1001);
+  }
+  if (common.uses_running_maximum) {
+    common.storm.packed_terms = std::make_shared<const PackedStormTerms>(
+        reader, packed_storm_terms, common.contingencies.size());
+    return;
   }
   for (std::vector<Term>* terms : {&common.storm.terms, &common.storm.overlaps}) {
     *terms = read_terms(reader, storm_term_columns, std::ssize(common.contingencies));
@@ -239,14 +276,16 @@ Bytes encode_common_section(const CommonSection& common) {
   append_signed_balance(columns, common);
   if (!common.units.empty()) {
     append_unit_columns(common, columns);
-    return encode_columns(columns, unit_format_version);
+    return encode_packed_columns(columns, unit_format_version);
   }
-  return encode_columns(columns, running_maximum_format_version);
+  return encode_packed_columns(columns, running_maximum_format_version);
 }
 
-std::optional<CommonSection> decode_common_section(ByteView bytes) {
-  ColumnReader reader(bytes, {gain_losses, radial_lines, max_powers, common_column_count,
-                              common_column_count + unit_column_count});
+std::optional<CommonSection> decode_common_section(ByteView bytes, ListForm form) {
+  ColumnReader reader(bytes,
+                      {gain_losses, radial_lines, max_powers, common_column_count,
+                       common_column_count + unit_column_count},
+                      running_maximum_format_version);
   CommonSection common;
   common.uses_running_maximum = reader.get_format_version() >= running_maximum_format_version;
   common.feeder_count = reader.read(common_scalars);
@@ -278,6 +317,9 @@ std::optional<CommonSection> decode_common_section(ByteView bytes) {
   if (reader.get_format_version() >= unit_format_version) {
     read_unit_columns(reader, common_column_count, common);
   }
+  if (common.storm.packed_terms && form == ListForm::unpacked && reader.is_complete()) {
+    reader.require(std::exchange(common.storm.packed_terms, nullptr)->unpack_terms(common.storm));
+  }
   return reader.is_complete() ? std::optional(std::move(common)) : std::nullopt;
 }
 
@@ -289,45 +331,50 @@ Bytes encode_zone_section(const ZoneSection& zone) {
     append_ascending(columns[feeder_ids], next_feeder, feeder);
   }
   append_armed_feeders(columns, zone.balance_feeders);
-  std::int64_t next_id = 0;
-  for (const Constraint& constraint : zone.constraints) {
-    append_ascending(columns[constraint_ids], next_id, constraint.id);
-    append_terms(columns, zone_term_columns, constraint.terms);
-    append_armed_feeders(columns, constraint.feeders);
-  }
   if (zone.balance_loads.empty()) {
-    columns.resize(balance_loads);
+    columns.resize(unpacked_zone_column_count);
+    append_constraints(columns, zone.constraints);
     return encode_columns(columns);
   }
   for (std::size_t index = 0; index < zone.balance_loads.size(); ++index) {
     columns[balance_loads].push_back(zone.balance_loads[index] -
                                      get_threshold_gap(zone.balance_feeders, index));
   }
-  return encode_columns(columns, zone_load_format_version);
+  PackedConstraints::append_constraints(zone.constraints,
+                                        std::span(columns).subspan(packed_constraints));
+  return encode_packed_columns(columns, zone_load_format_version);
 }
 
-std::optional<ZoneSection> decode_zone_section(const CommonSection& common, ByteView bytes) {
-  ColumnReader reader(bytes, {balance_loads, zone_column_count});
+std::optional<ZoneSection> decode_zone_section(const CommonSection& common, ByteView bytes,
+                                               ListForm form) {
+  ColumnReader reader(bytes, {unpacked_zone_column_count, zone_column_count},
+                      zone_load_format_version);
+  const bool is_packed = reader.get_format_version() >= zone_load_format_version;
   ZoneSection zone;
   zone.zone = reader.read(zone_counts, 0, 0, common.zone_count);
   zone.feeders.resize(reader.read_count(zone_counts, feeder_ids));
-  zone.constraints.resize(reader.read_count(zone_counts, constraint_ids));
+  const std::size_t constraint_count =
+      reader.read_count(zone_counts, is_packed ? packed_constraints : constraint_ids);
   std::int64_t next_feeder = 0;
   for (FeederId& feeder : zone.feeders) {
     feeder = reader.read_ascending(feeder_ids, next_feeder, common.feeder_count);
   }
   zone.balance_feeders = read_armed_feeders(reader, std::ssize(zone.feeders));
-  std::int64_t next_id = 0;
-  for (Constraint& constraint : zone.constraints) {
-    constraint.id = reader.read_ascending(constraint_ids, next_id, id_end);
-    constraint.terms = read_terms(reader, zone_term_columns, std::ssize(common.contingencies));
-    constraint.feeders = read_armed_feeders(reader, std::ssize(zone.feeders));
-  }
-  if (reader.get_format_version() >= zone_load_format_version) {
+  if (is_packed) {
+    zone.balance_loads.resize(zone.balance_feeders.size());
     for (std::size_t index = 0; index < zone.balance_feeders.size(); ++index) {
-      zone.balance_loads.push_back(
-          reader.read(balance_loads, get_threshold_gap(zone.balance_feeders, index)));
+      zone.balance_loads[index] =
+          reader.read(balance_loads, get_threshold_gap(zone.balance_feeders, index));
     }
+    PackedConstraints packed(reader, packed_constraints, constraint_count);
+    if (form == ListForm::packed) {
+      zone.packed_constraints = std::make_shared<const PackedConstraints>(std::move(packed));
+    } else if (reader.is_complete()) {
+      reader.require(packed.unpack_constraints(common.contingencies.size(), zone));
+    }
+  } else {
+    zone.constraints.resize(constraint_count);
+    read_constraints(reader, std::ssize(common.contingencies), zone);
   }
   return reader.is_complete() ? std::optional(std::move(zone)) : std::nullopt;
 }

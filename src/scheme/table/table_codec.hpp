@@ -11,8 +11,17 @@ namespace ras {
 Bytes encode_common_section(const CommonSection& common);
 Bytes encode_zone_section(const ZoneSection& zone);
 
-std::optional<CommonSection> decode_common_section(ByteView bytes);
+/// How a decoder returns the terms and the constraints of a table of format level 1.
+enum class ListForm : std::uint8_t {
+  unpacked,
+  /// As packed_lists.hpp has them. Only the entry rule reads that form, and it cannot be encoded.
+  packed,
+};
+
+std::optional<CommonSection> decode_common_section(ByteView bytes,
+                                                   ListForm form = ListForm::unpacked);
 /// Also checks the zone, feeder and contingency IDs against the counts in common.
-std::optional<ZoneSection> decode_zone_section(const CommonSection& common, ByteView bytes);
+std::optional<ZoneSection> decode_zone_section(const CommonSection& common, ByteView bytes,
+                                               ListForm form = ListForm::unpacked);
 
 }  // namespace ras

@@ -6,7 +6,7 @@ namespace ras {
 namespace {
 
 enum UnitColumn : std::uint8_t {
-  /// The cap, the number of units, and each contingency's number of units.
+  /// The cap, the number of units, and the length of each list in unit_indices.
   unit_counts,
   unit_ids,
   unit_substations,
@@ -19,8 +19,10 @@ enum UnitColumn : std::uint8_t {
   unit_indices,
   /// By contingency.
   source_counts,
+  pair_counts,
+  pair_partners,
 };
-static_assert(source_counts + 1 == unit_column_count);
+static_assert(pair_partners + 1 == unit_column_count);
 
 }  // namespace
 
@@ -37,13 +39,24 @@ void append_unit_columns(const CommonSection& common, Columns& columns) {
     added[unit_lost_headrooms].push_back(std::int64_t{unit.loss} - unit.supply);
     added[unit_contingencies].push_back(unit.contingency ? std::int64_t{*unit.contingency} + 1 : 0);
   }
-  for (const ContingencyRule& rule : common.contingencies) {
-    added[unit_counts].push_back(std::ssize(rule.units));
-    added[source_counts].push_back(rule.source_count);
+  const auto append_indices = [&](const std::vector<std::uint32_t>& indices) {
+    added[unit_counts].push_back(std::ssize(indices));
     std::int64_t next_index = 0;
-    for (const std::uint32_t index : rule.units) {
+    for (const std::uint32_t index : indices) {
       added[unit_indices].push_back(index - next_index);
       next_index = std::int64_t{index} + 1;
+    }
+  };
+  for (ContingencyId id = 0; id < common.contingencies.size(); ++id) {
+    const ContingencyRule& rule = common.contingencies[id];
+    append_indices(rule.units);
+    added[source_counts].push_back(rule.source_count);
+    added[pair_counts].push_back(std::ssize(rule.pair_units));
+    std::int64_t next_partner = std::int64_t{id} + 1;
+    for (const PairUnits& pair : rule.pair_units) {
+      added[pair_partners].push_back(pair.partner - next_partner);
+      next_partner = std::int64_t{pair.partner} + 1;
+      append_indices(pair.units);
     }
   }
   std::ranges::move(added, std::back_inserter(columns));
@@ -66,15 +79,29 @@ void read_unit_columns(ColumnReader& reader, std::size_t first_column, CommonSec
       unit.contingency = value - 1;
     }
   }
-  for (ContingencyRule& rule : common.contingencies) {
-    rule.units.resize(reader.read_count(first_column + unit_counts, first_column + unit_indices));
-    reader.require(rule.units.empty() || rule.loss == 0);
-    rule.source_count = reader.read(first_column + source_counts);
-    reader.require(rule.source_count > 0);
+  const auto read_indices = [&](std::vector<std::uint32_t>& indices) {
+    indices.resize(reader.read_count(first_column + unit_counts, first_column + unit_indices));
     std::int64_t next_index = 0;
-    for (std::uint32_t& index : rule.units) {
+    for (std::uint32_t& index : indices) {
       index =
           reader.read_ascending(first_column + unit_indices, next_index, std::ssize(common.units));
+    }
+  };
+  for (ContingencyId id = 0; id < common.contingencies.size(); ++id) {
+    ContingencyRule& rule = common.contingencies[id];
+    read_indices(rule.units);
+    rule.source_count = reader.read(first_column + source_counts);
+    rule.pair_units.resize(
+        reader.read_count(first_column + pair_counts, first_column + pair_partners));
+    reader.require(rule.source_count > 0 &&
+                   (rule.loss == 0 || (rule.units.empty() && rule.pair_units.empty())));
+    std::int64_t next_partner = std::int64_t{id} + 1;
+    for (PairUnits& pair : rule.pair_units) {
+      pair.partner = reader.read_ascending(first_column + pair_partners, next_partner,
+                                           std::ssize(common.contingencies));
+      reader.require(pair.partner < common.contingencies.size() &&
+                     common.contingencies[pair.partner].loss == 0);
+      read_indices(pair.units);
     }
   }
 }

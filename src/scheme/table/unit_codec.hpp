@@ -7,7 +7,7 @@
 
 namespace ras {
 
-inline constexpr std::size_t unit_column_count = 9;
+inline constexpr std::size_t unit_column_count = 11;
 
 /// Appends unit_column_count columns.
 void append_unit_columns(const CommonSection& common, Columns& columns);

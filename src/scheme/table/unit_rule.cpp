@@ -1,6 +1,7 @@
 #include "scheme/table/unit_rule.hpp"
 
 #include <bit>
+#include <bitset>
 
 #include "scheme/table/radial_chain.hpp"
 
@@ -15,39 +16,108 @@ std::int64_t sum_credits(const ContingencyRule& rule) {
   return total;
 }
 
-/// Indices into CommonSection::units.
-std::span<const std::uint32_t> get_tripped_units(const CommonSection& common, ContingencyId event) {
-  return event < common.contingencies.size() &&
-                 common.contingencies[event].state == ContingencyState::armed
-             ? std::span(common.contingencies[event].units)
-             : std::span<const std::uint32_t>();
+/// By index into CommonSection::units.
+using UnitFlags = std::bitset<max_armed_unit_count>;
+
+bool is_armed(const CommonSection& common, ContingencyId id) {
+  return id < common.contingencies.size() &&
+         common.contingencies[id].state == ContingencyState::armed;
 }
 
-/// Calls visit with each unit that the event trips, and that none of earlier does.
-void visit_added_units(const CommonSection& common, std::span<const ContingencyId> earlier,
-                       ContingencyId event, const auto& visit) {
-  for (const std::uint32_t index : get_tripped_units(common, event)) {
-    if (std::ranges::none_of(earlier, [&](ContingencyId other) {
-          return std::ranges::binary_search(get_tripped_units(common, other), index);
-        })) {
-      visit(common.units[index]);
+/// Calls visit once with each unit that the events trip, and returns those units.
+UnitFlags visit_tripped_units(const CommonSection& common, std::span<const ContingencyId> events,
+                              const auto& visit) {
+  UnitFlags tripped;
+  const auto add_units = [&](std::span<const std::uint32_t> indices) {
+    for (const std::uint32_t index : indices) {
+      if (!tripped[index]) {
+        tripped.set(index);
+        visit(common.units[index]);
+      }
+    }
+  };
+  for (const ContingencyId id : events) {
+    if (!is_armed(common, id)) {
+      continue;
+    }
+    add_units(common.contingencies[id].units);
+    for (const PairUnits& pair : common.contingencies[id].pair_units) {
+      if (is_armed(common, pair.partner) && std::ranges::count(events, pair.partner) > 0) {
+        add_units(pair.units);
+      }
     }
   }
+  return tripped;
 }
 
-/// Calls visit once with each unit that the events trip.
-void visit_tripped_units(const CommonSection& common, std::span<const ContingencyId> events,
-                         const auto& visit) {
-  for (std::size_t index = 0; index < events.size(); ++index) {
-    visit_added_units(common, events.first(index), events[index], visit);
+/// The output that further lines would add to the units of some events. A unit in two lists counts
+/// twice.
+class AddedOutput {
+ public:
+  AddedOutput(const CommonSection& common, std::span<const ContingencyId> events)
+      : common_(common),
+        events_(events),
+        tripped_(visit_tripped_units(
+            common, events, [this](const ArmedUnit& unit) { tripped_kw_ += unit.output_kw; })) {}
+
+  std::uint64_t get_tripped_kw() const { return tripped_kw_; }
+
+  std::uint64_t bound_two_lines_kw() const {
+    std::uint64_t largest_kw = 0;
+    std::uint64_t two_lines_kw = 0;
+    for (ContingencyId id = 0; id < common_.contingencies.size(); ++id) {
+      const std::uint64_t added_kw = bound_line_kw(id);
+      two_lines_kw = std::max(two_lines_kw, largest_kw + added_kw);
+      largest_kw = std::max(largest_kw, added_kw);
+      for (const PairUnits& pair : common_.contingencies[id].pair_units) {
+        if (!is_event(id) && !is_event(pair.partner)) {
+          two_lines_kw = std::max(
+              two_lines_kw, added_kw + bound_line_kw(pair.partner) + sum_untripped_kw(pair.units));
+        }
+      }
+    }
+    return two_lines_kw;
   }
-}
+
+ private:
+  bool is_event(ContingencyId id) const { return std::ranges::count(events_, id) > 0; }
+
+  std::uint64_t sum_untripped_kw(std::span<const std::uint32_t> indices) const {
+    std::uint64_t output_kw = 0;
+    for (const std::uint32_t index : indices) {
+      output_kw += tripped_[index] ? 0 : common_.units[index].output_kw;
+    }
+    return output_kw;
+  }
+
+  std::uint64_t bound_line_kw(ContingencyId id) const {
+    if (!is_armed(common_, id)) {
+      return 0;
+    }
+    std::uint64_t output_kw = sum_untripped_kw(common_.contingencies[id].units);
+    for (const ContingencyId event : events_) {
+      if (is_armed(common_, event)) {
+        const auto& pairs = common_.contingencies[std::min(id, event)].pair_units;
+        for (const PairUnits& pair :
+             std::ranges::equal_range(pairs, std::max(id, event), {}, &PairUnits::partner)) {
+          output_kw += sum_untripped_kw(pair.units);
+        }
+      }
+    }
+    return output_kw;
+  }
+
+  const CommonSection& common_;
+  std::span<const ContingencyId> events_;
+  std::uint64_t tripped_kw_ = 0;
+  UnitFlags tripped_;
+};
 
 }  // namespace
 
-std::uint64_t sum_unit_losses(const CommonSection& common, const ContingencyRule& rule) {
+std::uint64_t sum_unit_losses(const CommonSection& common, std::span<const std::uint32_t> indices) {
   std::uint64_t total = 0;
-  for (const std::uint32_t index : rule.units) {
+  for (const std::uint32_t index : indices) {
     total += common.units[index].loss;
   }
   return total;
@@ -82,30 +152,21 @@ std::uint64_t sum_commanded_supply(const CommonSection& common,
 }
 
 bool is_near_cap(const CommonSection& common, std::span<const ContingencyId> events) {
-  const auto sum_added_kw = [&](std::span<const ContingencyId> earlier, ContingencyId event) {
-    std::uint64_t output_kw = 0;
-    visit_added_units(common, earlier, event,
-                      [&](const ArmedUnit& unit) { output_kw += unit.output_kw; });
-    return output_kw;
-  };
-  if (events.empty() || sum_added_kw(events.first(events.size() - 1), events.back()) == 0) {
+  if (common.units.empty() || events.empty()) {
     return false;
   }
-  std::uint64_t largest_kw = 0;
-  std::uint64_t second_kw = 0;
-  for (ContingencyId id = 0; id < common.contingencies.size(); ++id) {
-    const std::uint64_t added_kw = sum_added_kw(events, id);
-    second_kw = std::max(second_kw, std::min(largest_kw, added_kw));
-    largest_kw = std::max(largest_kw, added_kw);
+  const AddedOutput added(common, events);
+  if (added.get_tripped_kw() ==
+      AddedOutput(common, events.first(events.size() - 1)).get_tripped_kw()) {
+    return false;
   }
-  // The two largest can trip the same units.
+  // The two lines can trip the same units.
   std::uint64_t armed_kw = 0;
   for (const ArmedUnit& unit : common.units) {
     armed_kw += unit.output_kw;
   }
-  std::uint64_t output_kw = largest_kw + second_kw;
-  visit_tripped_units(common, events, [&](const ArmedUnit& unit) { output_kw += unit.output_kw; });
-  return std::min(output_kw, armed_kw) > common.max_generation_trip_kw;
+  return armed_kw > common.max_generation_trip_kw &&
+         added.get_tripped_kw() + added.bound_two_lines_kw() > common.max_generation_trip_kw;
 }
 
 /// visit gets the index of the unit, and whether it is lost.
@@ -119,8 +180,8 @@ void UnitSelection::visit_selected_units(const Visitor& visit) const {
   }
 }
 
-void UnitSelection::add_trips(ContingencyId id) {
-  for (const std::uint32_t index : common_.contingencies[id].units) {
+void UnitSelection::add_trips(std::span<const std::uint32_t> indices) {
+  for (const std::uint32_t index : indices) {
     const std::uint64_t bit = std::uint64_t{1} << index % word_size;
     if ((words_[index / word_size].selected & bit) != 0) {
       has_shared_unit_ = true;

@@ -11,8 +11,11 @@ namespace ras {
 /// Bounds CommonSection::units.
 inline constexpr std::size_t max_armed_unit_count = 4096;
 
-/// The sum of ArmedUnit::loss over the rule's units.
-std::uint64_t sum_unit_losses(const CommonSection& common, const ContingencyRule& rule);
+/// The sum of ArmedUnit::loss over the indices, or over the rule's own units.
+std::uint64_t sum_unit_losses(const CommonSection& common, std::span<const std::uint32_t> indices);
+inline std::uint64_t sum_unit_losses(const CommonSection& common, const ContingencyRule& rule) {
+  return sum_unit_losses(common, rule.units);
+}
 
 /// Whether the contingency monitors the unit, or is a radial line that the unit is behind. The trip
 /// of the unit can then make it report a loss.
@@ -32,7 +35,8 @@ std::uint64_t sum_commanded_supply(const CommonSection& common,
 /// can be earlier and still in flight, so a substation then waits for them.
 bool is_near_cap(const CommonSection& common, std::span<const ContingencyId> events);
 
-/// The union of the units of some events. The order of the events is irrelevant.
+/// The union of the units of some events, and of their pairs. The order of the events is
+/// irrelevant.
 class UnitSelection {
  public:
   /// visit_events calls its argument with each event that the rule counts. common must outlive
@@ -40,7 +44,16 @@ class UnitSelection {
   template <typename EventVisitor>
   UnitSelection(const CommonSection& common, const EventVisitor& visit_events) : common_(common) {
     std::fill_n(words_.begin(), count_words(), Word{});
-    visit_events([this](ContingencyId id) { add_trips(id); });
+    visit_events([&](ContingencyId id) {
+      add_trips(common.contingencies[id].units);
+      for (const PairUnits& pair : common.contingencies[id].pair_units) {
+        bool has_partner = false;
+        visit_events([&](ContingencyId other) { has_partner |= other == pair.partner; });
+        if (has_partner) {
+          add_trips(pair.units);
+        }
+      }
+    });
     visit_events([&](ContingencyId id) {
       // The loss of a radial line includes the losses behind it.
       bool is_included = false;
@@ -79,7 +92,7 @@ class UnitSelection {
   };
 
   std::size_t count_words() const { return (common_.units.size() + word_size - 1) / word_size; }
-  void add_trips(ContingencyId id);
+  void add_trips(std::span<const std::uint32_t> indices);
   bool includes_loss(ContingencyId line, ContingencyId id) const;
   void add_own_loss(ContingencyId id);
   template <typename Visitor>

@@ -3,6 +3,7 @@
 #include "arming/local_default/compute_default.hpp"
 #include "base/codec.hpp"
 #include "base/errors.hpp"
+#include "controller/commands/command_parameters.hpp"
 #include "grid/measurement_points.hpp"
 
 namespace ras::fuzz {
@@ -77,7 +78,7 @@ std::vector<ReceivedMessage> ControllerDriver::make_event_messages() const {
 }
 
 CommandResult ControllerDriver::execute_request(OperatorRequest request) {
-  const Duration deadline = now_ + RequestForwarder::timeout + 1s;
+  const Duration deadline = now_ + CommandParameters::request_timeout + 1s;
   controller_.submit_request(std::move(request), now_);
   for (answer_.reset(); !answer_; advance_time(50ms)) {
     RAS_CHECK(now_ < deadline, "a request has no answer at {} us", now_.count());

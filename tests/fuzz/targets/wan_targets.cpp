@@ -2,10 +2,10 @@
 // target also applies it to the input, so that the decoder behind it is reached.
 
 #include "admin/client/event_stream_parser.hpp"
-#include "arming/reporting/table_details.hpp"
+#include "arming/types/table_details.hpp"
 #include "base/codec.hpp"
 #include "base/errors.hpp"
-#include "controller/peer_message.hpp"
+#include "controller/types/peer_message.hpp"
 #include "field/substation/default_engine.hpp"
 #include "field/table_store.hpp"
 #include "raft/link.hpp"
@@ -98,6 +98,9 @@ bool run_table(ByteView input) {
   TableImage image;
   image.common = compress_bytes(common);
   image.zones.push_back(compress_bytes(zone));
+  if (const auto packed = decode_arming_table(image, ListForm::packed)) {
+    get_entry(*packed, std::vector<ContingencyId>{2, 0, 1, 9});
+  }
   const auto table = decode_arming_table(image);
   if (table) {
     get_entry(*table, std::vector<ContingencyId>{2, 0, 1, 9});

@@ -1,0 +1,475 @@
+#include "arming/calculation/compute_table.hpp"
+
+#include "arming/analysis/export_losses.hpp"
+#include "arming/calculation/island_entries.hpp"
+#include "arming/calculation/named_groups.hpp"
+#include "arming/estimation/import_dispatch.hpp"
+#include "arming/network/radial_losses.hpp"
+#include "arming/network/surplus_limit.hpp"
+#include "arming/optimization/default_credit.hpp"
+#include "arming/optimization/signed_balance.hpp"
+#include "arming/optimization/zone_caps.hpp"
+#include "arming/planning/combinations.hpp"
+#include "arming/planning/single_planner.hpp"
+#include "arming/planning/storm_budget.hpp"
+#include "arming/reporting/generator_advice.hpp"
+#include "arming/reporting/table_export.hpp"
+#include "arming/reporting/table_report.hpp"
+#include "arming/types/underfrequency_plan.hpp"
+#include "arming/units/available_units.hpp"
+#include "arming/units/unit_search.hpp"
+#include "base/parallel_for.hpp"
+#include "base/sort_unique.hpp"
+
+namespace ras {
+namespace {
+
+/// Below this load a feeder is not worth a trip, and may be about to export.
+constexpr double min_feeder_mw = 0.001;
+/// With more contingencies, the budgets of a complete search let it amend under 1% of the triples.
+/// The background then leaves it out if it takes more than max_background_work_count.
+constexpr std::size_t max_fully_searched_count = 550;
+constexpr std::uint64_t max_background_work_count = 3'000'000;
+
+std::vector<std::uint32_t> list_overloaded_branches(const ContingencyDetails& single) {
+  std::vector<std::uint32_t> branches(single.overloads.size());
+  std::ranges::transform(single.overloads, branches.begin(), &BranchOverload::branch);
+  std::ranges::sort(branches);
+  return branches;
+}
+
+std::map<ContingencyId, std::vector<FeederId>> list_secure_entries(const DraftTable& draft) {
+  std::map<ContingencyId, std::vector<FeederId>> entries;
+  for (ContingencyId id = 0; id < draft.get_singles().size(); ++id) {
+    if (const SingleEntry& single = draft.get_singles()[id]; single.is_secure) {
+      std::vector<FeederId>& entry = entries[id];
+      for (const Rank rank : single.shed.members.list_ranks()) {
+        entry.push_back(draft.get_order().feeders[rank].feeder);
+      }
+    }
+  }
+  return entries;
+}
+
+/// Gives each single its previous advice if that is for the same branches, and has not had its turn
+/// for a review. Returns those singles, in ascending order.
+std::vector<ContingencyId> reuse_kept_advice(const KeptSingles& kept, TableDetails& details) {
+  std::vector<ContingencyId> ids;
+  const std::size_t count =
+      kept.is_steady ? std::min(kept.plan->singles.size(), details.contingencies.size()) : 0;
+  for (ContingencyId id = 0; id < count; ++id) {
+    const std::optional<KeptAdvice>& advice = kept.plan->singles[id].advice;
+    if (advice && advice->branches == list_overloaded_branches(details.contingencies[id]) &&
+        !is_review_due(kept.snapshot_time, count, id)) {
+      details.contingencies[id].generator_changes = advice->changes;
+      ids.push_back(id);
+    }
+  }
+  return ids;
+}
+
+void store_advice(const TableDetails& details, TablePlan& plan) {
+  for (ContingencyId id = 0; id < plan.singles.size(); ++id) {
+    if (const ContingencyDetails& single = details.contingencies[id]; !single.overloads.empty()) {
+      plan.singles[id].advice = {list_overloaded_branches(single), single.generator_changes};
+    }
+  }
+}
+
+/// One run of the calculation, or of the search for units.
+class TableCalculation {
+ public:
+  TableCalculation(const GridModel& model, const GridSnapshot& snapshot, const Settings& settings,
+                   const ComputeOptions& options, bool searches_units)
+      : model_(model),
+        snapshot_(snapshot),
+        settings_(settings),
+        options_(options),
+        point_(make_operating_point(model, snapshot)),
+        power_flow_(model, point_.topology),
+        solution_(power_flow_.solve(point_.feeder_mw, point_.generator_mw)),
+        radial_lines_(options.uses_level_1_rule ? RadialLines(model, point_.topology.branches)
+                                                : RadialLines()),
+        uses_(classify_feeders()),
+        candidates_(list_candidates()),
+        balance_(model_, point_, snapshot_, solution_, settings_, radial_lines_),
+        credit_(options_.default_table, model_, snapshot_, settings_, point_.feeder_mw,
+                balance_.get_headroom_mw()),
+        unit_trips_(list_units(searches_units || searches_pair_units(options))),
+        limits_(make_limits()),
+        outages_(model_, power_flow_, point_, solution_, settings_, make_outage_options()) {
+    if (unit_trips_) {
+      balance_.set_unit_trips(*unit_trips_);
+    }
+    if (!settings_.zone_caps_mw.empty()) {
+      limit_capped_zones();
+    }
+  }
+
+  UnitCandidates search_units() {
+    const ShedOrder order = make_order();
+    DraftTable draft(outages_, order, make_common_section(order));
+    SinglePlanner planner = make_planner(draft);
+    UnitCandidates candidates = candidates_;
+    candidates.resize(model_.contingencies.size());
+    run_parallel_for(candidates.size(), options_.thread_count, [&](ContingencyId id) {
+      if (!options_.overdue_token.stop_requested()) {
+        candidates[id] = search_unit_sets(planner, draft, limits_, id, candidates[id]);
+      }
+    });
+    return candidates;
+  }
+
+  ComputedTable compute() {
+    const ShedOrder order = make_order();
+    for (const ContingencyId line : radial_lines_.get_lines()) {
+      balance_.skip_separated_load(line, std::span(order.feeders).first(order.available_count));
+    }
+    DraftTable draft(outages_, order, make_common_section(order));
+    ComputedTable computed;
+    TableDetails& details = computed.details;
+    describe_state(details);
+    const KeptSingles kept = follow_kept_plan(details);
+    SinglePlanner planner = plan_singles(draft, kept);
+    if (unit_trips_) {
+      planner.arm_units(candidates_, options_.thread_count);
+    }
+    if (options_.next_plan != nullptr) {
+      *options_.next_plan = start_plan(details, settings_);
+    }
+    planner.trim_singles(options_.next_plan, options_.thread_count);
+    std::optional<PairUnitPlanner> pair_units;
+    if (unit_trips_) {
+      pair_units.emplace(draft, *unit_trips_, limits_, balance_);
+    }
+    VerificationSummary summary = secure_table(model_, draft, limits_, options_, kept,
+                                               balance_.list_insecure_cases(order.available_mw),
+                                               pair_units ? &*pair_units : nullptr);
+
+    export_table(draft, options_.thread_count, computed);
+    const double safe_surplus_mw = compute_safe_surplus_mw(model_, snapshot_);
+    add_storm_budget(draft, limits_, safe_surplus_mw, options_.thread_count, computed.table.common);
+    if (options_.uses_level_1_rule) {
+      add_signed_balance(model_, settings_, order, balance_, limits_, computed.table.common);
+      assign_balance_loads(computed.table);
+    }
+    remove_unused_units(computed.table.common);
+    details.safe_surplus_mw = float(safe_surplus_mw);
+    details.cascade_limits = balance_.compute_cascade_limits(order.available_mw);
+    // The storm budget assures three events, whether or not their flows are verified.
+    std::vector<ContingencySet> export_cases = list_overfrequency_cases(
+        computed, limits_, options_.includes_combinations ? ContingencySet::max_size : 1);
+    sort_unique(export_cases);
+    for (const ContingencySet& set : export_cases) {
+      summary.insecure_cases.push_back(set);
+      if (options_.uses_level_1_rule) {
+        computed.table.common.storm.unassured_sets.push_back({set});
+      }
+    }
+    sort_unique(summary.insecure_cases);
+    const IslandEntries islands(model_, snapshot_, settings_, options_);
+    islands.replace_insecure_cases(summary.insecure_cases);
+    report_table(model_, settings_, solution_, balance_, draft, summary, details);
+    details.import_mw =
+        float(compute_import_mw(model_, power_flow_, solution_.generator_output_mw));
+    details.max_verified_size =
+        std::min(summary.max_verified_size, computed.table.common.storm.assured_count);
+    islands.add_to_table(computed);
+    if (options_.includes_combinations) {
+      secure_named_groups(model_, settings_, options_, order.unit_mw, computed);
+    }
+    report_shortfalls(model_, power_flow_, options_, computed, reuse_kept_advice(kept, details));
+    if (options_.next_plan != nullptr) {
+      store_advice(details, *options_.next_plan);
+    }
+    return computed;
+  }
+
+ private:
+  /// The units of a kept entry are a candidate too.
+  UnitCandidates list_candidates() const {
+    UnitCandidates candidates =
+        options_.unit_candidates != nullptr ? *options_.unit_candidates : UnitCandidates{};
+    const TablePlan* const plan = options_.kept_plan;
+    const std::size_t count =
+        plan == nullptr ? 0 : std::min(plan->singles.size(), model_.contingencies.size());
+    for (ContingencyId id = 0; id < count; ++id) {
+      if (const UnitSet& units = plan->singles[id].units; !units.empty()) {
+        candidates.resize(model_.contingencies.size());
+        if (std::ranges::count(candidates[id], units) == 0) {
+          candidates[id].insert(candidates[id].begin(), units);
+        }
+      }
+    }
+    return candidates;
+  }
+
+  KeptSingles follow_kept_plan(const TableDetails& details) const {
+    const TablePlan* const plan = options_.kept_plan;
+    return plan == nullptr || plan->settings != settings_
+               ? KeptSingles{}
+               : KeptSingles{plan, snapshot_.time, is_steady_state(*plan, details)};
+  }
+
+  /// A table that searches for none needs only the units of its candidates and its kept pairs.
+  std::optional<UnitTrips> list_units(bool includes_all) const {
+    UnitSet considered;
+    for (const std::vector<UnitSet>& sets : candidates_) {
+      append(considered, merge_unique(sets));
+    }
+    for (const auto& [pair, units] : get_kept_pair_units(options_)) {
+      append(considered, units);
+    }
+    sort_unique(considered);
+    if (!options_.uses_level_1_rule || model_.trippable_units.empty() ||
+        (considered.empty() && !includes_all)) {
+      return std::nullopt;
+    }
+    UnitTrips trips = make_unit_trips(model_, snapshot_, settings_, power_flow_, solution_,
+                                      balance_, includes_all ? nullptr : &considered);
+    return trips.get_units().empty() ? std::nullopt : std::optional(std::move(trips));
+  }
+
+  ShedLimits make_limits() const {
+    ShedLimits limits = make_shed_limits(model_, snapshot_, settings_, balance_,
+                                         list_load_cuts(model_, power_flow_, solution_));
+    limits.unit_trips = unit_trips_ ? &*unit_trips_ : nullptr;
+    return limits;
+  }
+
+  OutageOptions make_outage_options() const {
+    return {.thread_count = options_.thread_count,
+            .measured_drifts = snapshot_.zone_drifts,
+            .branch_limits_mw = options_.get_ac_limits_mw(),
+            .max_deficit_mw = std::max(balance_.compute_max_unshed_mw(),
+                                       unit_trips_ ? balance_.get_headroom_mw() : 0),
+            .radial_lines = radial_lines_,
+            .unit_trips = limits_.unit_trips,
+            .max_surplus_mw = limits_.surplus_mw};
+  }
+
+  /// A capped zone keeps its feeders from table to table, unless a single needs others.
+  void limit_capped_zones() {
+    const ShedOrder uncapped_order = make_order();
+    DraftTable uncapped(outages_, uncapped_order, make_common_section(uncapped_order));
+    plan_singles(uncapped);
+    const ComputedTable* const fallback = options_.default_table;
+    const LocalDefault* const local_default =
+        fallback != nullptr && fallback->local_default ? &*fallback->local_default : nullptr;
+    const std::vector<FeederUse> uncapped_uses = uses_;
+    apply_zone_caps(model_, snapshot_, settings_, uncapped, local_default, {}, uses_);
+    if (local_default == nullptr && snapshot_.capped_feeders.empty()) {
+      return;
+    }
+    const auto plan_secure_entries = [&] {
+      const ShedOrder order = make_order();
+      DraftTable draft(outages_, order, make_common_section(order));
+      plan_singles(draft);
+      return list_secure_entries(draft);
+    };
+    auto needed_entries = list_secure_entries(uncapped);
+    std::erase_if(needed_entries, [&, secured = plan_secure_entries()](const auto& item) {
+      return get_state(item.first) != ContingencyState::armed || secured.contains(item.first);
+    });
+    if (needed_entries.empty()) {
+      return;
+    }
+    // Equivalent feeders differ from table to table, so those of the previous one come first.
+    uses_ = uncapped_uses;
+    for (FeederId feeder = 0; feeder < uses_.size(); ++feeder) {
+      if (settings_.zone_caps_mw.contains(model_.get_feeder_zone(feeder)) &&
+          uses_[feeder] != FeederUse::credited &&
+          !std::ranges::binary_search(snapshot_.capped_feeders, feeder)) {
+        uses_[feeder] = FeederUse::unavailable;
+      }
+    }
+    const auto previous_entries = plan_secure_entries();
+    std::vector<std::vector<FeederId>> urgent_entries;
+    for (const bool is_previous : {true, false}) {
+      for (const auto& [id, entry] : needed_entries) {
+        if (previous_entries.contains(id) == is_previous) {
+          urgent_entries.push_back(is_previous ? previous_entries.at(id) : entry);
+        }
+      }
+    }
+    uses_ = uncapped_uses;
+    apply_zone_caps(model_, snapshot_, settings_, uncapped, local_default, urgent_entries, uses_);
+  }
+
+  /// Such a feeder cannot make up for that line's loss, alone or in a combination.
+  bool is_behind_supplying_line(FeederId feeder) const {
+    return std::ranges::any_of(radial_lines_.get_lines(), [&](ContingencyId line) {
+      return radial_lines_.is_bus_behind(model_.feeders[feeder].bus, line) &&
+             get_lost_supply_mw(model_, radial_lines_, solution_, line) > 0;
+    });
+  }
+
+  std::vector<FeederUse> classify_feeders() const {
+    std::vector<FeederUse> uses(model_.feeders.size(), FeederUse::unavailable);
+    for (FeederId feeder = 0; feeder < uses.size(); ++feeder) {
+      const SubstationHealth health = snapshot_.substations[model_.get_feeder_substation(feeder)];
+      if (point_.feeder_mw[feeder] < min_feeder_mw || !snapshot_.feeders[feeder].is_sheddable ||
+          !power_flow_.is_energized(model_.feeders[feeder].bus) ||
+          power_flow_.get_island(model_.feeders[feeder].bus) != 0) {
+        continue;
+      }
+      if (snapshot_.feeders[feeder].has_failed_breaker) {
+        uses[feeder] = FeederUse::failed;
+      } else if (health == SubstationHealth::degraded) {
+        uses[feeder] = FeederUse::credited;
+      } else if (health == SubstationHealth::silent || snapshot_.feeders[feeder].is_bay_silent) {
+        uses[feeder] = FeederUse::silent;
+      } else {
+        uses[feeder] = snapshot_.feeders[feeder].is_trusted && !is_behind_supplying_line(feeder)
+                           ? FeederUse::available
+                           : FeederUse::estimated;
+      }
+    }
+    const std::vector<FeederId> reserved_feeders = list_reserved_feeders(model_, settings_);
+    for (const auto* list :
+         {&settings_.protected_feeders, &settings_.inhibited_feeders, &reserved_feeders}) {
+      for (const FeederId feeder : *list) {
+        uses[feeder] = FeederUse::unavailable;
+      }
+    }
+    return uses;
+  }
+
+  /// An element that returns and trips again leaves the snapshot's own topology, in which its
+  /// outage moves no flow: a line needs no shed, and a unit only that of the balance.
+  ContingencyState get_state(ContingencyId id) const {
+    if (!point_.topology.is_in_service(model_.contingencies[id]) &&
+        !std::ranges::binary_search(snapshot_.returning_contingencies, id)) {
+      return ContingencyState::out_of_service;
+    }
+    if (settings_.modes[id] == ContingencyMode::armed) {
+      return ContingencyState::armed;
+    }
+    return settings_.modes[id] == ContingencyMode::test ? ContingencyState::test
+                                                        : ContingencyState::disarmed;
+  }
+
+  ShedOrder make_order() const {
+    return make_shed_order(model_, outages_, settings_, point_.feeder_mw, uses_,
+                           balance_.compute_max_deficit_mw(), options_.previous_table,
+                           credit_.list_balance_feeders());
+  }
+
+  /// The rules have only their states and radial lines. The headroom rounds down, which never
+  /// reduces a shed.
+  CommonSection make_common_section(const ShedOrder& order) const {
+    CommonSection common{.feeder_count = static_cast<std::uint32_t>(model_.feeders.size()),
+                         .zone_count = static_cast<std::uint32_t>(model_.zones.size()),
+                         .balance_headroom = order.round_down_to_units(balance_.get_headroom_mw()),
+                         .segment_sizes = order.segment_sizes};
+    for (ContingencyId id = 0; id < model_.contingencies.size(); ++id) {
+      common.contingencies.push_back(
+          {.state = get_state(id), .radial_line = radial_lines_.find_nearest_line(id)});
+    }
+    if (unit_trips_) {
+      add_armed_units(*unit_trips_, order, common);
+    }
+    return common;
+  }
+
+  std::vector<Rank> list_initial_ranks(const ShedOrder& order, ContingencyId id) const {
+    const std::vector<FeederId> feeders =
+        options_.initial_entries.empty()
+            ? credit_.list_single_feeders(id,
+                                          get_element_flow_mw(model_.contingencies[id], solution_))
+            : options_.initial_entries[id];
+    std::vector<Rank> ranks;
+    for (const FeederId feeder : feeders) {
+      if (const std::optional<Rank> rank = order.ranks[feeder]) {
+        ranks.push_back(*rank);
+      }
+    }
+    return ranks;
+  }
+
+  SinglePlanner make_planner(DraftTable& draft, const KeptSingles& kept = {}) {
+    std::vector<std::vector<Rank>> credited_ranks(model_.contingencies.size());
+    for (ContingencyId id = 0; id < credited_ranks.size(); ++id) {
+      credited_ranks[id] = list_initial_ranks(draft.get_order(), id);
+    }
+    return {model_,
+            draft,
+            balance_,
+            limits_,
+            std::move(credited_ranks),
+            options_.ac_corrections,
+            unit_trips_ ? &*unit_trips_ : nullptr,
+            kept};
+  }
+
+  SinglePlanner plan_singles(DraftTable& draft, const KeptSingles& kept = {}) {
+    SinglePlanner planner = make_planner(draft, kept);
+    planner.plan_singles(options_.thread_count);
+    return planner;
+  }
+
+  void describe_state(TableDetails& details) const {
+    store_operating_point(point_, details);
+    details.zone_costs = compute_zone_costs(settings_);
+    details.zone_drifts = snapshot_.zone_drifts;
+    details.zone_sheddable_mw.resize(model_.zones.size());
+    for (FeederId feeder = 0; feeder < uses_.size(); ++feeder) {
+      if (is_available(uses_[feeder])) {
+        details.zone_sheddable_mw[model_.get_feeder_zone(feeder)] +=
+            float(point_.feeder_mw[feeder]);
+      } else {
+        details.unavailable_feeders.push_back(feeder);
+      }
+    }
+    details.alarms = snapshot_.alarms;
+    details.reclosing_feeders = snapshot_.reclosing_feeders;
+    report_flow_mismatches(model_, snapshot_, solution_, details.alarms);
+  }
+
+  const GridModel& model_;
+  const GridSnapshot& snapshot_;
+  const Settings& settings_;
+  const ComputeOptions& options_;
+  OperatingPoint point_;
+  PowerFlow power_flow_;
+  FlowSolution solution_;
+  RadialLines radial_lines_;
+  std::vector<FeederUse> uses_;
+  UnitCandidates candidates_;
+  BalanceConstraint balance_;
+  DefaultCredit credit_;
+  std::optional<UnitTrips> unit_trips_;
+  ShedLimits limits_;
+  OutageModel outages_;
+};
+
+}  // namespace
+
+ComputedTable compute_table(const GridModel& model, const GridSnapshot& snapshot,
+                            const Settings& settings, const ComputeOptions& options) {
+  return TableCalculation(model, snapshot, settings, options, false).compute();
+}
+
+std::shared_ptr<const TriplePlan> search_triple_plan(const GridModel& model,
+                                                     const GridSnapshot& snapshot,
+                                                     const Settings& settings,
+                                                     ComputeOptions options) {
+  TablePlan plan;
+  options.next_plan = &plan;
+  options.max_triple_work_count = model.contingencies.size() <= max_fully_searched_count
+                                      ? UINT64_MAX
+                                      : max_background_work_count;
+  options.kept_triples = nullptr;
+  options.amends_coupled_triples = true;
+  compute_table(model, snapshot, settings, options);
+  return plan.triples;
+}
+
+UnitCandidates search_unit_candidates(const GridModel& model, const GridSnapshot& snapshot,
+                                      const Settings& settings, const ComputeOptions& options) {
+  return model.trippable_units.empty()
+             ? UnitCandidates{}
+             : TableCalculation(model, snapshot, settings, options, true).search_units();
+}
+
+}  // namespace ras

@@ -1,0 +1,91 @@
+#include "arming/planning/kept_pairs.hpp"
+
+namespace ras {
+
+const KeptAmendment* find_amendment(std::span<const KeptAmendment> amendments,
+                                    const ContingencySet& set) {
+  const auto found = std::ranges::lower_bound(amendments, set, {}, &KeptAmendment::contingencies);
+  return found != amendments.end() && found->contingencies == set ? &*found : nullptr;
+}
+
+KeptPairs::KeptPairs(const DraftTable& table, const KeptSingles& kept,
+                     ComputeMaxShed compute_max_shed_mw)
+    : table_(table),
+      kept_(kept),
+      compute_max_shed_mw_(std::move(compute_max_shed_mw)),
+      amended_pairs_(table.get_singles().size()),
+      insecure_pairs_(table.get_singles().size()) {
+  if (kept.plan == nullptr) {
+    return;
+  }
+  const auto insert_pair = [&](const ContingencySet& pair, PairSet& pairs) {
+    if (pair[1] < table.get_singles().size() && table.can_have_terms(pair)) {
+      pairs.insert(pair[0], pair[1]);
+    }
+  };
+  for (const KeptAmendment& amendment : kept.plan->pair_amendments) {
+    insert_pair(amendment.contingencies, amended_pairs_);
+  }
+  for (const ContingencySet& pair : kept.plan->insecure_pairs) {
+    insert_pair(pair, insecure_pairs_);
+  }
+}
+
+const KeptAmendment* KeptPairs::find_pair_amendment(const ContingencySet& pair) const {
+  return amended_pairs_.contains(pair[0], pair[1])
+             ? find_amendment(kept_.plan->pair_amendments, pair)
+             : nullptr;
+}
+
+void KeptPairs::check_pair(CaseVerifier& verifier, const ContingencySet& pair,
+                           VerificationResults& results) const {
+  const KeptAmendment* const amendment = find_pair_amendment(pair);
+  const bool was_insecure = insecure_pairs_.contains(pair[0], pair[1]);
+  const bool was_amended = amendment != nullptr || was_insecure;
+  if (!was_amended && verifier.has_secure_flows(pair)) {
+    return;
+  }
+  const double max_shed_mw = compute_max_shed_mw_(pair);
+  const auto& singles = table_.get_singles();
+  const bool is_unreviewed = was_amended && singles[pair[0]].is_kept && singles[pair[1]].is_kept &&
+                             !is_review_due(kept_.snapshot_time, singles.size(), pair[0] + pair[1]);
+  if (is_unreviewed && was_insecure && kept_.is_steady) {
+    return verifier.keep_insecure_pair(pair, amendment, max_shed_mw, results);
+  }
+  if ((is_unreviewed && !was_insecure &&
+       verifier.try_kept_amendment(*amendment, max_shed_mw, results)) ||
+      verifier.verify_without_program(pair, max_shed_mw, results)) {
+    return;
+  }
+  VerificationResults attempt;
+  const bool can_wait =
+      was_insecure || (amendment != nullptr && !is_unreviewed &&
+                       verifier.try_kept_amendment(*amendment, max_shed_mw, attempt));
+  (can_wait ? results.reviewed_pairs : results.failed_pairs).push_back(pair);
+}
+
+std::vector<ContingencySet> KeptPairs::extract_due_pairs(
+    std::vector<ContingencySet>& reviewed_pairs, std::size_t max_count) const {
+  const std::size_t stride = reviewed_pairs.size() / max_count + 1;
+  const std::size_t round = get_review_round(kept_.snapshot_time);
+  std::vector<ContingencySet> due_pairs;
+  std::vector<ContingencySet> later_pairs;
+  for (std::size_t index = 0; index < reviewed_pairs.size(); ++index) {
+    ((index + round) % stride == 0 ? due_pairs : later_pairs).push_back(reviewed_pairs[index]);
+  }
+  reviewed_pairs = std::move(later_pairs);
+  return due_pairs;
+}
+
+void KeptPairs::keep_pair(CaseVerifier& verifier, const ContingencySet& pair,
+                          VerificationResults& results) const {
+  const KeptAmendment* const amendment = find_pair_amendment(pair);
+  const double max_shed_mw = compute_max_shed_mw_(pair);
+  if (insecure_pairs_.contains(pair[0], pair[1])) {
+    verifier.keep_insecure_pair(pair, amendment, max_shed_mw, results);
+  } else if (!verifier.try_kept_amendment(*amendment, max_shed_mw, results)) {
+    verifier.verify_case(pair, max_shed_mw, results);
+  }
+}
+
+}  // namespace ras

@@ -1,0 +1,36 @@
+#include "scheme/protocol/push_pacing.hpp"
+
+#include <algorithm>
+
+#include "scheme/protocol/timing.hpp"
+
+namespace ras {
+namespace {
+
+/// A power of two, like the bound that a proof gives. The tables of rated size are below it.
+constexpr std::size_t max_unextended_fragment_count = 128;
+constexpr Duration extension_per_fragment = 4ms;
+/// Any longer proof gives the longest extension.
+constexpr std::size_t max_relevant_proof_length = 16;
+
+Duration compute_extension(std::size_t fragment_count) {
+  const auto excess_count = static_cast<std::int64_t>(
+      fragment_count - std::min(fragment_count, max_unextended_fragment_count));
+  // A table that is proposed on schedule then still activates in its slot.
+  return std::min(excess_count * extension_per_fragment, timing::table_period * 11 / 40);
+}
+
+}  // namespace
+
+Duration get_push_extension(const TableImage& image) {
+  return image.header.format_level == FormatLevel::level_0
+             ? Duration{}
+             : compute_extension(count_fragments(image));
+}
+
+Duration bound_push_extension(const TableFragment& fragment) {
+  return compute_extension(std::size_t{1}
+                           << std::min(fragment.proof.size(), max_relevant_proof_length));
+}
+
+}  // namespace ras

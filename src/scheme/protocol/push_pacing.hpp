@@ -1,0 +1,17 @@
+#pragma once
+
+// A large table is multicast over a longer time than timing::push_pacing, so that its rate stays
+// at about 3 Mbit/s. Faster, it would fill the queues of thin links, and every node that missed a
+// fragment would ask for it at once.
+
+#include "scheme/protocol/table_fragments.hpp"
+
+namespace ras {
+
+/// What a multicast push of this table takes beyond timing::push_pacing. It is 0 at format level 0,
+/// whose nodes would not wait for it.
+Duration get_push_extension(const TableImage& image);
+/// An upper bound on that, from one of the table's fragments.
+Duration bound_push_extension(const TableFragment& fragment);
+
+}  // namespace ras

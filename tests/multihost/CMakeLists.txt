@@ -1,0 +1,1 @@
+ras_add_test(multihost_test ras_multihost)

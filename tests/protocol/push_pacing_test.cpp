@@ -1,0 +1,32 @@
+#include "scheme/protocol/push_pacing.hpp"
+
+#include <gtest/gtest.h>
+
+namespace ras {
+namespace {
+
+TableImage make_image(std::size_t zone_size, FormatLevel level = FormatLevel::level_1) {
+  TableImage image{.zones = {Bytes(zone_size)}};
+  image.header.format_level = level;
+  return image;
+}
+
+TEST(PushPacing, OnlyALargeTableOfLevel1IsExtended) {
+  EXPECT_EQ(get_push_extension(make_image(60'000)), 0ms);
+  EXPECT_GT(get_push_extension(make_image(200'000)), 400ms);
+  EXPECT_EQ(get_push_extension(make_image(200'000, FormatLevel::level_0)), 0ms);
+}
+
+TEST(PushPacing, EachFragmentBoundsTheExtension) {
+  for (std::size_t size = 1000; size < 1'000'000; size += size / 8) {
+    const TableImage image = make_image(size);
+    const Duration extension = get_push_extension(image);
+    for (const TableFragment& fragment : split_into_fragments(image)) {
+      ASSERT_GE(bound_push_extension(fragment), extension) << size;
+      ASSERT_EQ(bound_push_extension(fragment) == 0ms, extension == 0ms) << size;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace ras

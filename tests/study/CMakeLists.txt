@@ -1,0 +1,1 @@
+ras_add_test(study_test ras_study)

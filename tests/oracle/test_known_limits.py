@@ -1,4 +1,4 @@
-"""Open bugs of the arming that need the reference physics. docs/known-issues.md lists them."""
+"""Open bugs of the arming that need the reference physics. The README lists them."""
 
 import copy
 from itertools import combinations

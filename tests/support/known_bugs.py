@@ -1,4 +1,4 @@
-"""Marks the tests that show an open bug. docs/known-issues.md lists each one."""
+"""Marks the tests that show an open bug. The README lists each one."""
 
 import pytest
 

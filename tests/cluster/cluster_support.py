@@ -2,7 +2,6 @@
 
 import json
 import os
-import re
 import subprocess
 import time
 import tomllib
@@ -11,7 +10,6 @@ from pathlib import Path
 
 import pytest
 from host_starvation import DeadlineError
-from steal_time import STEAL_HISTORY
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 SCENARIO_DIRECTORY = REPOSITORY / "scenarios"
@@ -38,16 +36,6 @@ TIME_DEPENDENT_RULES = {
     "P8 frequency loop bound",
     *("P2 unit deadline", "P5 generation deficit"),
 }
-# The promises assume hosts that run the daemons promptly. If a hypervisor takes this share of a
-# core throughout a run, its processes queue behind each other far longer than any one stall lasts.
-MIN_OVERLOAD_STEAL_FRACTION = 0.05
-MIN_OVERLOAD_STEAL_S = 0.5
-# What such queues can violate too: a stage trips before a late entry and its load is reclosed, or a
-# confirmation comes after the history was read.
-OVERLOAD_RULES = TIME_DEPENDENT_RULES | {"P9 no reclose", "P7 complete history"}
-# A small cluster arms in about 8 s. If steal delays that to this time, the simulated plant and its
-# telemetry are starved too, and its frequency says nothing about the scheme.
-MIN_STARVED_ARMING_S = 30
 
 SMALL_GRID = {"substations": 60, "zones": 6, "feeders": 300, "contingencies": 20}
 RATED_TELEMETRY_PER_S = 60000
@@ -147,27 +135,9 @@ class RunRecords:
         return self.find_records("steps", action="trip")
 
 
-def check_safety_rules(records, output, check_safety=None):
-    """Skips the test if the host was overloaded throughout, and that explains every violation."""
-    rules = {name for name, rule in records.summary["rules"].items() if rule["violated"]}
-    run = records.read_json("run.json")
-    start_s, end_s = run.get("start_time_us", 0) / 1e6, run.get("end_time_us", 0) / 1e6
-    steal_s = max(STEAL_HISTORY.get_steal_times(start_s, end_s)) if rules and end_s else 0
-    is_overloaded = steal_s >= max(
-        MIN_OVERLOAD_STEAL_S, MIN_OVERLOAD_STEAL_FRACTION * (end_s - start_s)
-    )
-    allowed_rules = OVERLOAD_RULES if is_overloaded else TIME_DEPENDENT_RULES
-    arming = re.search(r"^Armed ([\d.]+) s after", output, re.MULTILINE)
-    if is_overloaded and arming and float(arming[1]) >= MIN_STARVED_ARMING_S:
-        allowed_rules = allowed_rules | {"P9 over-frequency"}
-    assert rules <= allowed_rules, output
-    if check_safety:
-        check_safety(records)
-    if is_overloaded:
-        pytest.skip(
-            f"the hypervisor took {steal_s:.1f} s of a core in {end_s - start_s:.0f} s, "
-            f"and the run violated {sorted(rules)}"
-        )
+def check_safety_rules(summary, output):
+    violated_rules = {name for name, rule in summary["rules"].items() if rule["violated"]}
+    assert violated_rules <= TIME_DEPENDENT_RULES, output
 
 
 def run_and_audit(directory, *arguments, check_safety=None, **options):
@@ -182,10 +152,12 @@ def run_and_audit(directory, *arguments, check_safety=None, **options):
     records = RunRecords(directory)
     stalls_ms = [stall["duration_us"] // 1000 for stall in records.find_records("stalls")]
     output += f"{len(stalls_ms)} stalls; the longest in ms: {sorted(stalls_ms)[-10:]}"
-    check_safety_rules(records, output, check_safety)
+    check_safety_rules(records.summary, output)
     has_failed = result.returncode not in (0, TEST_BED_FAILED)
     # The audit has compared each late result with the stalls on its own path.
     assert not (has_failed and records.summary["has_only_timing_violations"]), output
+    if check_safety:
+        check_safety(records)
     if has_failed:
         raise DeadlineError(output)
     causes = "; ".join(line for line in output.splitlines() if line.startswith("test bed:"))

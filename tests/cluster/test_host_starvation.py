@@ -80,51 +80,9 @@ def test_lateness_that_no_stall_covers_cannot_be_skipped(
 ):
     summary = {"rules": {rule: {"violated": 1}}, "has_only_timing_violations": is_only_late}
     (tmp_path / "summary.json").write_text(json.dumps(summary))
-    (tmp_path / "run.json").write_text("{}")
     (tmp_path / "stalls.jsonl").touch()
     result = subprocess.CompletedProcess([], 1, "", "")
     monkeypatch.setattr(cluster_support, "run_ras_sim", lambda: result)
     with pytest.raises(AssertionError, match="0 stalls") as error:
         cluster_support.run_and_audit(tmp_path)
-    assert error.type is expected_error
-
-
-@pytest.mark.parametrize(
-    ("rule", "steal_s", "expected_error"),
-    [
-        ("P9 no reclose", 1.1, pytest.skip.Exception),
-        ("P9 no reclose", 0.9, AssertionError),
-        ("P1 one version", 10, AssertionError),
-        ("P9 over-frequency", 10, AssertionError),
-        ("P4 single operation", 10, AssertionError),
-        ("P5 upper bound", 10, AssertionError),
-        ("P7 acknowledged item", 10, AssertionError),
-        ("P8 real cause", 10, AssertionError),
-    ],
-)
-def test_only_sustained_steal_skips_an_effect_of_lateness(
-    tmp_path, monkeypatch, rule, steal_s, expected_error
-):
-    (tmp_path / "summary.json").write_text(json.dumps({"rules": {rule: {"violated": 1}}}))
-    (tmp_path / "run.json").write_text(json.dumps({"start_time_us": 0, "end_time_us": 20e6}))
-    monkeypatch.setattr(cluster_support.STEAL_HISTORY, "get_steal_times", lambda *_: [0, steal_s])
-    with pytest.raises((pytest.skip.Exception, AssertionError)) as error:
-        cluster_support.check_safety_rules(cluster_support.RunRecords(tmp_path), "")
-    assert error.type is expected_error
-
-
-@pytest.mark.parametrize(
-    ("arming_s", "steal_s", "expected_error"),
-    [(32.9, 10, pytest.skip.Exception), (7.8, 10, AssertionError), (32.9, 0, AssertionError)],
-)
-def test_overfrequency_is_skipped_only_if_the_test_bed_was_starved_from_its_start(
-    tmp_path, monkeypatch, arming_s, steal_s, expected_error
-):
-    summary = {"rules": {"P9 over-frequency": {"violated": 1}}}
-    (tmp_path / "summary.json").write_text(json.dumps(summary))
-    (tmp_path / "run.json").write_text(json.dumps({"start_time_us": 0, "end_time_us": 20e6}))
-    monkeypatch.setattr(cluster_support.STEAL_HISTORY, "get_steal_times", lambda *_: [steal_s])
-    output = f"Armed {arming_s} s after the command"
-    with pytest.raises((pytest.skip.Exception, AssertionError)) as error:
-        cluster_support.check_safety_rules(cluster_support.RunRecords(tmp_path), output)
     assert error.type is expected_error

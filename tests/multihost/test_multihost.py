@@ -96,7 +96,7 @@ def test_merged_records_pass_the_audit_after_a_host_rejoins(tmp_path):
         *("-o", tmp_path / "merged"),
     )
     summary = json.loads((tmp_path / "merged/summary.json").read_text())
-    check_safety_rules(RunRecords(tmp_path / "merged"), result.stdout)
+    check_safety_rules(summary, result.stdout)
     if summary["has_only_timing_violations"] and is_lateness_stolen(
         RunRecords(tmp_path / "merged")
     ):

@@ -49,3 +49,5 @@ after its three losses, and 70% busy before them. A build from before leases fai
 **A starved plant.** `faults/field_clocks_wrong` reached 51.86 Hz in a run with 1,675 stalls. With the whole machine loaded, one such run lost 57% of its cores' time, and nine of nine finished runs failed alike:
 they took 32 s to arm, telemetry fell to nothing, and the frequency left its limits. Six of them also had injected stalls. Two runs alone armed in 8 s and passed. Why each took the same 32 s was not traced.
 An over-frequency is now skipped too, but only under sustained steal and after 30 s of arming. A second reader (a model) accepted that, and noted that it can hide a fault that needs an overloaded host.
+
+Both relaxations were later undone: each had widened a fault test after its failure.

@@ -1,10 +1,10 @@
-"""Checks one real run under faults, then plants a violation of each rule in its records."""
+"""Checks one scenario of faults on real processes and in virtual time, and plants a violation of
+each rule in the simulated records."""
 
 import copy
 
 import pytest
-from cluster_support import run_small_scenario
-from host_starvation import DeadlineError
+from cluster_support import run_small_scenario, simulate_small_scenario
 from promise_checks import find_violations
 from run_records import read_files
 
@@ -20,15 +20,18 @@ SCENARIO = {
         {"at_s": 12, "action": "trip", "select": "overlapping", "count": 2, "offsets_ms": [0, 50]},
     ],
 }
+# The restoration proceeds in steps until 30 s. A repeated trip can be planted only after a reclose.
+RESTORED_SCENARIO = {
+    "duration_s": 42,
+    "step": [*SCENARIO["step"][:-1], SCENARIO["step"][-1] | {"at_s": 40}],
+}
 PLANTED_VIOLATIONS = []
 
 
-@pytest.fixture
-def recorded_files(tmp_path):
-    records = run_small_scenario(tmp_path, SCENARIO)
-    files = read_files(records.directory)
-    assert find_violations(files) == []
-    return files
+@pytest.fixture(scope="module")
+def simulated_files(tmp_path_factory):
+    records = simulate_small_scenario(tmp_path_factory.mktemp("simulation"), RESTORED_SCENARIO)
+    return read_files(records.directory)
 
 
 def expect_violation(promise, rule):
@@ -182,21 +185,38 @@ def change_summary_latency(files):
     files["summary"]["trip_latency_ms"]["max"] += 1
 
 
-# Registered last, so that its DeadlineError prevents no other check.
 @expect_violation("P4", "repeated trip")
 def repeat_command_after_reclose(files):
     trip = get_first_trip(files)
-    closes = (r for r in files["breakers"] if r["command"] == "close" and r["operated"])
-    if trip["feeder"] not in {close["feeder"] for close in closes}:
-        message = f"feeder {trip['feeder']} was not restored before the next loss"
-        raise DeadlineError(message, waited_s=9)
     files["breakers"].append(trip | {"time_us": files["run"]["end_time_us"], "operated": False})
 
 
-# One test, so that parallel workers do not each run the cluster.
-def test_run_is_correct_and_planted_violations_are_found(recorded_files):
-    assert len(recorded_files["detections"]) == 3
-    for expected, mutate in PLANTED_VIOLATIONS:
-        files = copy.deepcopy(recorded_files)
-        mutate(files)
-        assert expected in {(v.promise, v.rule) for v in find_violations(files)}, mutate.__name__
+def check_run(files):
+    assert len(files["detections"]) == 3
+    assert find_violations(files) == []
+
+
+def test_real_run_passes_both_checkers(tmp_path):
+    check_run(read_files(run_small_scenario(tmp_path, SCENARIO).directory))
+
+
+def test_simulated_run_passes_both_checkers(tmp_path):
+    check_run(read_files(simulate_small_scenario(tmp_path, SCENARIO).directory))
+
+
+def test_records_have_a_full_restoration_and_no_violation_before_any_is_planted(simulated_files):
+    check_run(simulated_files)
+    closes = (r for r in simulated_files["breakers"] if r["command"] == "close" and r["operated"])
+    first_shed = simulated_files["episodes"][0]["tripped_feeders"]
+    assert {close["feeder"] for close in closes} == set(first_shed)
+
+
+@pytest.mark.parametrize(
+    ("expected", "mutate"),
+    PLANTED_VIOLATIONS,
+    ids=[f"{mutate.__name__}-{promise}" for (promise, _), mutate in PLANTED_VIOLATIONS],
+)
+def test_planted_violation_is_found(simulated_files, expected, mutate):
+    files = copy.deepcopy(simulated_files)
+    mutate(files)
+    assert expected in {(v.promise, v.rule) for v in find_violations(files)}

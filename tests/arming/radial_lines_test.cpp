@@ -201,7 +201,8 @@ TEST_P(RadialTie, LocalDefaultOpensNoFeederBehindItWhereverItsStackStarts) {
 TEST_P(RadialTie, HasNoEntryAndTheEarlierFormatDuringAnUpgrade) {
   const ContingencyId tie = add_tie(0);
   for (const ComputedTable& computed :
-       {compute({.uses_level_1_rule = false}), compute_default_table(model, settings, 1, false)}) {
+       {compute({.format_level = FormatLevel::level_0}),
+        compute_default_table(model, settings, 1, FormatLevel::level_0)}) {
     EXPECT_TRUE(list_entry(computed, {tie}).empty());
     EXPECT_TRUE(is_alarmed(computed.details, {&tie, 1}));
     EXPECT_FALSE(computed.table.common.contingencies[0].radial_line);

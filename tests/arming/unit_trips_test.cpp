@@ -111,6 +111,15 @@ TEST_F(UnitTripsTest, PairThatOneUnitDoesNotSecureTripsFurtherUnits) {
   EXPECT_TRUE(is_alarmed(computed.details, Contingencies{pair[0], pair[1], other_plant.lines[0]}));
 }
 
+TEST_F(UnitTripsTest, PairHasNoUnitsOfItsOwnAndIsAlarmedAtFormatLevel1) {
+  const ComputedTable computed = compute_with_units({.format_level = FormatLevel::level_1});
+  const Contingencies pair = {plant.lines[0], plant.lines[1]};
+  EXPECT_THAT(list_units(computed, pair), SizeIs(1));
+  EXPECT_TRUE(is_alarmed(computed.details, pair));
+  EXPECT_TRUE(decode_arming_table(make_table_image(computed.table, FormatLevel::level_1)) ==
+              computed.table);
+}
+
 TEST_F(UnitTripsTest, NewLeaderKeepsTheUnitsOfPairs) {
   const ComputedTable committed = compute_with_units();
   TablePlan plan = extract_single_plan(committed, settings);
@@ -345,10 +354,10 @@ TEST_F(UnitTripsTest, StormStaysWithinTheFrequencyLimits) {
 
 TEST_F(UnitTripsTest, TableWithNoCandidatesOrAnOldFormatEqualsOneWithNoRegister) {
   const ComputedTable without_candidates = compute();
-  const ComputedTable old_format = compute_with_units({.uses_level_1_rule = false});
+  const ComputedTable old_format = compute_with_units({.format_level = FormatLevel::level_0});
   model.trippable_units.clear();
   EXPECT_TRUE(without_candidates == compute_with_units());
-  EXPECT_TRUE(old_format == compute({.uses_level_1_rule = false}));
+  EXPECT_TRUE(old_format == compute({.format_level = FormatLevel::level_0}));
 }
 
 TEST_F(UnitTripsTest, ResultDoesNotDependOnTheThreadsAndSurvivesItsEncodings) {

@@ -61,7 +61,7 @@ TEST_F(FormatLevels, NewDeploymentHasTheNewestLevelFromItsFirstTable) {
     EXPECT_EQ(table->image.header.format_level, newest_format_level) << id.version;
   }
   EXPECT_THAT(get_history().actions, IsEmpty());
-  EXPECT_THAT(list_log_versions(), ElementsAre(2));
+  EXPECT_THAT(list_log_versions(), ElementsAre(3));
 }
 
 TEST_F(FormatLevels, RisesOnceEveryNodeHasRunTheNewReleaseForTheSoakTime) {
@@ -75,9 +75,9 @@ TEST_F(FormatLevels, RisesOnceEveryNodeHasRunTheNewReleaseForTheSoakTime) {
 
   run_with_field(6s);
   EXPECT_EQ(get_history().find_newest_table()->image.header.format_level, newest_format_level);
-  EXPECT_EQ(get_history().actions.back()->description, "finish the upgrade to format level 1");
+  EXPECT_EQ(get_history().actions.back()->description, "finish the upgrade to format level 2");
   for (std::uint32_t index = 0; index < controller_count; ++index) {
-    EXPECT_EQ(nodes[index].disk.hard_state.format_level, 1);
+    EXPECT_EQ(nodes[index].disk.hard_state.format_level, 2);
     EXPECT_FALSE(has_alarm(index, alarm_names::upgrade_pending));
   }
 }
@@ -162,6 +162,25 @@ TEST_F(FormatLevels, DoesNotRiseInAnEpisode) {
   open_targets(trip_contingency(find_large_contingency()));
   run_for(100ms);
   EXPECT_THAT(finish_upgrade(false).message, HasSubstr("an episode is open"));
+}
+
+TEST_F(FormatLevels, CommandsThatRelease03CannotApplyNeedLevel2) {
+  Settings settings = make_default_settings(model);
+  settings.allows_relief_beyond_entry = true;
+  EXPECT_EQ(get_required_format_level(OperatorCommand(ChangeSettings{0, settings})),
+            FormatLevel::level_1);
+  settings.underfrequency_reserve_percent = 50;
+  for (const OperatorCommand& command :
+       {OperatorCommand(ChangeSettings{0, settings}), OperatorCommand(SetMonitorOnly{true}),
+        OperatorCommand(RestoreFeeders{.selected_feeders = {1}})}) {
+    EXPECT_EQ(get_required_format_level(command), FormatLevel::level_2) << command.index();
+  }
+}
+
+TEST_F(FormatLevels, LogEntryIsCompressedOnlyFromLevel2) {
+  const RecordTrips records{.trips = std::vector<StoredTrip>(1000)};
+  EXPECT_EQ(encode_log_command(records, FormatLevel::level_1).front(), 2);
+  EXPECT_EQ(encode_log_command(records, FormatLevel::level_2).front(), 128 + 3);
 }
 
 TEST_F(FormatLevels, SnapshotKeepsTheLevelAndIsUnreadableToThePreviousRelease) {

@@ -79,7 +79,7 @@ TEST_F(RestorationCommands, ASelectionWithAFeederThatIsNotShedClosesNothing) {
       .selected_feeders = {std::min(feeders[0], other), std::max(feeders[0], other)}};
   EXPECT_EQ(execute(get_follower(), restoration).status, CommandStatus::refused);
   // A leader of the previous release would ignore the selection, and restore every feeder.
-  EXPECT_EQ(get_required_format_level(OperatorCommand(restoration)), FormatLevel::level_1);
+  EXPECT_EQ(get_required_format_level(OperatorCommand(restoration)), FormatLevel::level_2);
 }
 
 TEST_F(RestorationCommands, RestorationWaitsUntilItsExpiryAndClosesNothingAfterItHasFailed) {

@@ -87,7 +87,7 @@ TEST_F(Statements, SelectionsOfOneReportTakeAFewBytesEachInTheLog) {
   for (SubstationId substation = 0; substation < 500; ++substation) {
     records.statements.push_back({{Role::substation, substation}, selection});
   }
-  Bytes payload = encode_log_command(records, FormatLevel::level_1);
+  Bytes payload = encode_log_command(records, FormatLevel::level_2);
   EXPECT_LT(payload.size(), 4 * records.statements.size());
   EXPECT_EQ(encode(decode_log_command(payload)), encode(LogCommand(records)));
   payload.pop_back();

@@ -47,7 +47,7 @@ TEST(TraceRecords, TheFirstSegmentOfAnIntervalStaysAndTheOldestExpire) {
 }
 
 TEST(TraceRecords, NeitherIsWrittenBeforeTheUpgradeHasFinished) {
-  EXPECT_EQ(get_required_format_level(LogCommand(make_trace_command(0, 50))), FormatLevel::level_1);
+  EXPECT_EQ(get_required_format_level(LogCommand(make_trace_command(0, 50))), FormatLevel::level_2);
   ReplicatedState state = make_trace_state();
   state.apply_command(make_eventless_trip(3, 0s));
   state.apply_command(RecordClosedFeeders{.closed_at = {{3, trace_origin + 60s}}});
@@ -58,7 +58,7 @@ TEST(OutageEnds, AnOutageWithNoStoredCloseDoesNotTakeThatOfALaterTrip) {
   ReplicatedState state = make_trace_state();
   state.apply_command(make_eventless_trip(3, 0s));
   state.apply_command(RecordClosedFeeders{.closed_at = {{3, trace_origin + 60s}}});
-  state.apply_command(RaiseFormatLevel{FormatLevel::level_1});
+  state.apply_command(RaiseFormatLevel{FormatLevel::level_2});
   state.apply_command(make_eventless_trip(3, 1000s));
   state.apply_command(RecordClosedFeeders{.closed_at = {{3, trace_origin + 1100s}}});
   state.apply_command(make_eventless_trip(3, 2000s));

@@ -5,7 +5,7 @@
 namespace ras {
 namespace {
 
-TableImage make_image(std::size_t zone_size, FormatLevel level = FormatLevel::level_1) {
+TableImage make_image(std::size_t zone_size, FormatLevel level = FormatLevel::level_2) {
   TableImage image{.zones = {Bytes(zone_size)}};
   image.header.format_level = level;
   return image;

@@ -1,4 +1,4 @@
-"""A deployment of the previous release, whose nodes are upgraded and rolled back one at a time."""
+"""A deployment of an earlier release, whose nodes are upgraded and rolled back one at a time."""
 
 import json
 import os
@@ -11,20 +11,23 @@ from scheme_in_service import SchemeInService
 from stored_documents import list_differences, remove_unarmed_amounts
 from upgrade_deployment import CONTROLLERS
 
+FORMAT_LEVEL_BY_RELEASE = {"0.2.0": 0, "0.3.0": 1}
 
-def build_previous_release():
+
+def build_previous_release(release):
     """Returns the directory of its programs."""
-    if directory := os.environ.get("RAS_PREVIOUS_BIN_DIRECTORY"):
-        return Path(directory).resolve()
-    subprocess.run([Path(__file__).with_name("build-previous-release")], check=True)
-    return REPOSITORY / "build/previous-release/bin"
+    if directory := os.environ.get("RAS_PREVIOUS_RELEASES_DIRECTORY"):
+        return Path(directory).resolve() / release / "bin"
+    subprocess.run([Path(__file__).with_name("build-previous-release"), release], check=True)
+    return REPOSITORY / "build/previous-release" / release / "bin"
 
 
 class MixedReleases(SchemeInService):
     """The previous release provisions it. rasctl is upgraded first, so it is the current one."""
 
-    def __init__(self, namespace, directory, is_multicast=False):
-        super().__init__(namespace, directory, is_multicast, build_previous_release())
+    def __init__(self, namespace, directory, release, is_multicast=False):
+        super().__init__(namespace, directory, is_multicast, build_previous_release(release))
+        self.released_level = FORMAT_LEVEL_BY_RELEASE[release]
         self.upgraded_nodes = set()
 
     def get_program(self, node):
@@ -71,6 +74,8 @@ class MixedReleases(SchemeInService):
 
     def check_records_are_kept(self, expected):
         """Every controller must have each record of expected, which read_records has returned."""
+        if self.released_level == 0:
+            expected = remove_unarmed_amounts(expected)
         for controller in range(len(CONTROLLERS)):
             documents = self.read_documents(expected, controller)
             for path, document in expected.items():
@@ -78,7 +83,7 @@ class MixedReleases(SchemeInService):
                     # Later records come first.
                     items = documents[path]["items"]
                     documents[path]["items"] = items[len(items) - len(document["items"]) :]
-            differences = list_differences(remove_unarmed_amounts(expected), documents)
+            differences = list_differences(expected, documents)
             assert differences == [], f"controller {controller}: {differences}"
 
     def read_records(self):

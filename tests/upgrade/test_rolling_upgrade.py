@@ -1,4 +1,4 @@
-"""The previous release's daemons and the current ones in one deployment, with losses arriving."""
+"""An earlier release's daemons and the current ones in one deployment, with losses arriving."""
 
 import json
 import signal
@@ -7,16 +7,17 @@ import tomllib
 
 import pytest
 from cluster_support import wait_until
-from mixed_releases import MixedReleases
+from mixed_releases import FORMAT_LEVEL_BY_RELEASE, MixedReleases
 from upgrade_deployment import CONTROLLERS, FIELD_NODES, ApiConnection
 from upgrade_grid import PROTECTED_FEEDER, make_grid
 
 DETECTORS, SUBSTATIONS = FIELD_NODES[:2], FIELD_NODES[2:]
+NEWEST_LEVEL = 2
 
 
-@pytest.fixture
-def scheme(namespace, tmp_path):
-    with MixedReleases(namespace, tmp_path).run_with_plant() as scheme:
+@pytest.fixture(params=FORMAT_LEVEL_BY_RELEASE)
+def scheme(namespace, tmp_path, request):
+    with MixedReleases(namespace, tmp_path, request.param).run_with_plant() as scheme:
         scheme.run_rasctl("settings", "set", f"protected_feeders.{PROTECTED_FEEDER}=yes")
         scheme.wait_for_current_table()
         yield scheme
@@ -56,11 +57,14 @@ def test_upgrade_in_the_documented_order_keeps_protection_and_records(scheme):
         scheme.replace_node(node, is_upgraded=True)
     check_loss(scheme, 2)
     upgrade = scheme.read_upgrade("status")
-    assert (upgrade["format_level"], upgrade["outdated_nodes"]) == (0, ["substation:2"])
+    assert upgrade["format_level"] == scheme.released_level
+    assert upgrade["outdated_nodes"] == ["substation:2"]
+    status, _, error = scheme.call_rasctl("monitor-only", "on", "-m", "Pilot")
+    assert status == 1 and "needs format level 2" in error
     scheme.check_nothing_is_malformed()
 
     scheme.replace_node(SUBSTATIONS[2], is_upgraded=True)
-    assert scheme.read_upgrade("status", "--wait", "120")["format_level"] == 1
+    assert scheme.read_upgrade("status", "--wait", "120")["format_level"] == NEWEST_LEVEL
     assert len(rotate_keys(scheme, lambda: check_loss(scheme, 0))) == len(CONTROLLERS)
     check_loss(scheme, 1)
     scheme.check_nothing_is_malformed()
@@ -72,8 +76,8 @@ def test_upgrade_in_the_documented_order_keeps_protection_and_records(scheme):
 def test_old_controllers_run_upgraded_field_nodes_and_follow_an_upgraded_leader(scheme):
     for node in FIELD_NODES:
         scheme.replace_node(node, is_upgraded=True)
-    # The old controllers could not load keys of their own, and read TLS files only at their start.
-    assert len(rotate_keys(scheme)) == 1
+    # Controllers of level 0 could not load keys of their own, and read TLS files only at a start.
+    assert len(rotate_keys(scheme)) == (len(CONTROLLERS) if scheme.released_level else 1)
     check_loss(scheme, 0)
     scheme.check_nothing_is_malformed()
 
@@ -102,7 +106,8 @@ def test_held_upgrade_is_rolled_back_with_nothing_lost(scheme):
         scheme.replace_node(node, is_upgraded=True)
     assert scheme.read_upgrade("hold", "-m", "Trial week")["state"] == "held"
     change["grid"]["generators"][-1]["governor_gain_mw_per_hz"] = 50
-    assert "governor data" in ApiConnection(scheme).send_request("PUT", "/model", change)[1]
+    if scheme.released_level == 0:
+        assert "governor data" in ApiConnection(scheme).send_request("PUT", "/model", change)[1]
     for node in FIELD_NODES:
         scheme.replace_node(node, is_upgraded=True)
     check_loss(scheme, 0)
@@ -123,7 +128,8 @@ def test_finished_upgrade_refuses_a_rollback_and_alarms_an_old_node(scheme):
     scheme.stop_node(substation)
     wait_until(lambda: scheme.read_upgrade("status")["silent_nodes"] == ["substation:0"])
     wait_until(lambda: "are silent" in scheme.call_upgrade("finish", "--yes")[2])
-    assert scheme.read_upgrade("finish", "--yes", "--ignore-silent-nodes")["format_level"] == 1
+    upgrade = scheme.read_upgrade("finish", "--yes", "--ignore-silent-nodes")
+    assert upgrade["format_level"] == NEWEST_LEVEL
     scheme.start_nodes([substation])
     wait_until(lambda: "release_outdated" in scheme.list_alarm_names())
     scheme.stop_nodes([substation])
@@ -142,7 +148,8 @@ def test_finished_upgrade_refuses_a_rollback_and_alarms_an_old_node(scheme):
     )
     output = process.communicate()[0]
     assert process.returncode != 0
-    assert "format version is 3, but this program reads version 2" in output
+    released_version = 2 + scheme.released_level
+    assert f"format version is 4, but this program reads version {released_version}" in output
     assert {path: path.read_bytes() for path in stored} == stored
     scheme.start_node(controller, is_upgraded=True)
     scheme.check_records_are_kept(records)

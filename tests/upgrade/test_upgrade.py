@@ -23,7 +23,7 @@ from stored_documents import convert_released_documents, list_differences, remov
 from upgrade_deployment import CONTROLLERS, FIELD_NODES, TABLE_EXPIRY_S, Deployment
 from upgrade_grid import CONTROLLER_COUNT, FEEDERS_PER_BUS, LINE_CONTINGENCY, PROTECTED_FEEDER
 
-for_each_release = pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
+for_each_release = pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
 # A substation reports a failure of a breaker that is still closed this long after its command.
 OPENING_TIMEOUT_S = 0.1
 # With no shed, an import's loss gives 48.4 Hz against 49.2, and the line's 800 MW against 680.
@@ -181,21 +181,25 @@ def test_journal_trips_are_stored_after_their_element_has_returned(deployment, e
 
 
 @for_each_release
-def test_every_released_record_reads_back_on_every_controller(deployment, expected):
+def test_every_released_record_reads_back_on_every_controller(deployment, expected, release):
     # The second start opens what the first has migrated.
     for _ in range(2):
         deployment.start_controllers()
         for controller in range(CONTROLLER_COUNT):
             documents = deployment.read_documents(expected["documents"], controller)
-            released = convert_released_documents(expected["documents"])
-            assert list_differences(released, remove_accompanying_trips(documents)) == []
+            released = expected["documents"]
+            if release < "0.3.0":
+                released = convert_released_documents(released)
+                documents = remove_accompanying_trips(documents)
+            assert list_differences(released, documents) == []
         check_incident_reports(deployment)
         deployment.stop_nodes(CONTROLLERS)
 
 
 # The default of 0.2 alarms the line's loss, and does not shed LINE_SHED_MW for it.
 @pytest.mark.parametrize(
-    ("release", "contingency"), [("0.1.0", 0), ("0.1.0", LINE_CONTINGENCY), ("0.2.0", 0)]
+    ("release", "contingency"),
+    [("0.1.0", 0), ("0.1.0", LINE_CONTINGENCY), ("0.2.0", 0), ("0.3.0", 0)],
 )
 def test_field_nodes_shed_on_the_released_default(deployment, expected, contingency):
     with deployment.create_equipment(operation_counts=expected["operation_counts"]) as equipment:
@@ -206,7 +210,8 @@ def test_field_nodes_shed_on_the_released_default(deployment, expected, continge
 
 
 @pytest.mark.parametrize(
-    ("release", "first_loss"), [("0.1.0", 1), ("0.1.0", LINE_CONTINGENCY), ("0.2.0", 1)]
+    ("release", "first_loss"),
+    [("0.1.0", 1), ("0.1.0", LINE_CONTINGENCY), ("0.2.0", 1), ("0.3.0", 1)],
 )
 def test_shed_feeders_are_restored_and_new_losses_are_shed_for(deployment, expected, first_loss):
     state = {key: expected[key] for key in ("operation_counts", "open_feeders")}

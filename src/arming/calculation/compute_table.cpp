@@ -88,8 +88,8 @@ class TableCalculation {
         point_(make_operating_point(model, snapshot)),
         power_flow_(model, point_.topology),
         solution_(power_flow_.solve(point_.feeder_mw, point_.generator_mw)),
-        radial_lines_(options.uses_level_1_rule ? RadialLines(model, point_.topology.branches)
-                                                : RadialLines()),
+        radial_lines_(options.uses_level_1_rule() ? RadialLines(model, point_.topology.branches)
+                                                  : RadialLines()),
         uses_(classify_feeders()),
         candidates_(list_candidates()),
         balance_(model_, point_, snapshot_, solution_, settings_, radial_lines_),
@@ -149,7 +149,7 @@ class TableCalculation {
     export_table(draft, options_.thread_count, computed);
     const double safe_surplus_mw = compute_safe_surplus_mw(model_, snapshot_);
     add_storm_budget(draft, limits_, safe_surplus_mw, options_.thread_count, computed.table.common);
-    if (options_.uses_level_1_rule) {
+    if (options_.uses_level_1_rule()) {
       add_signed_balance(model_, settings_, order, balance_, limits_, computed.table.common);
       assign_balance_loads(computed.table);
     }
@@ -162,7 +162,7 @@ class TableCalculation {
     sort_unique(export_cases);
     for (const ContingencySet& set : export_cases) {
       summary.insecure_cases.push_back(set);
-      if (options_.uses_level_1_rule) {
+      if (options_.uses_level_1_rule()) {
         computed.table.common.storm.unassured_sets.push_back({set});
       }
     }
@@ -221,7 +221,7 @@ class TableCalculation {
       append(considered, units);
     }
     sort_unique(considered);
-    if (!options_.uses_level_1_rule || model_.trippable_units.empty() ||
+    if (!options_.uses_level_1_rule() || model_.trippable_units.empty() ||
         (considered.empty() && !includes_all)) {
       return std::nullopt;
     }

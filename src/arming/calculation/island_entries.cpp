@@ -81,7 +81,7 @@ void name_armed_feeders(ZoneSection& zone) {
 IslandEntries::IslandEntries(const GridModel& model, const GridSnapshot& snapshot,
                              const Settings& settings, const ComputeOptions& options)
     : model_(model) {
-  if (!options.uses_level_1_rule) {
+  if (!options.uses_level_1_rule()) {
     return;
   }
   const IslandViews views(model, make_operating_point(model, snapshot));

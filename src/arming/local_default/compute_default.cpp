@@ -100,7 +100,7 @@ void describe_entries(const GridModel& model, std::span<const StudiedLoad> level
 LocalDefault plan_default(const GridModel& model, const Settings& settings,
                           std::span<const StudiedLoad> levels, const ComputeOptions& options) {
   LocalDefault local_default = plan_default_shares(
-      model, settings, options.uses_level_1_rule ? levels.front().radial_lines : RadialLines(),
+      model, settings, options.uses_level_1_rule() ? levels.front().radial_lines : RadialLines(),
       levels, compute_table(model, levels.front().snapshot, settings, options),
       compute_table(model, levels.back().snapshot, settings, options));
   add_default_quotas(model, settings, solve_load_range(model, settings, quota_level_count), options,
@@ -155,14 +155,13 @@ void add_returned_lines(GridModel model, const Settings& settings, const Compute
 }  // namespace
 
 ComputedTable compute_default_table(const GridModel& model, const Settings& settings,
-                                    std::size_t thread_count, bool uses_level_1_rule) {
-  const ComputeOptions options{.thread_count = thread_count,
-                               .includes_combinations = false,
-                               .uses_level_1_rule = uses_level_1_rule};
+                                    std::size_t thread_count, FormatLevel format_level) {
+  const ComputeOptions options{
+      .thread_count = thread_count, .includes_combinations = false, .format_level = format_level};
   const std::vector<StudiedLoad> levels = solve_load_range(model, settings, checked_level_count);
   LocalDefault local_default = plan_default(model, settings, levels, options);
   add_returned_lines(model, settings, options, local_default);
-  if (!uses_level_1_rule) {
+  if (!options.uses_level_1_rule()) {
     local_default.common.secure_deficit_kw = 0;
   }
 

@@ -12,19 +12,21 @@ constexpr std::size_t max_added_unit_count = 16;
 }  // namespace
 
 bool searches_pair_units(const ComputeOptions& options) {
-  return options.includes_combinations && options.unit_candidates != nullptr &&
+  return options.format_level >= FormatLevel::level_2 && options.includes_combinations &&
+         options.unit_candidates != nullptr &&
          (options.amends_coupled_triples || options.kept_plan == nullptr ||
           !options.kept_plan->defers_triples);
 }
 
 const PairUnitSets& get_kept_pair_units(const ComputeOptions& options) {
   static const PairUnitSets no_pairs;
-  if (options.kept_triples != nullptr && options.includes_combinations) {
+  if (options.format_level < FormatLevel::level_2 || !options.includes_combinations) {
+    return no_pairs;
+  }
+  if (options.kept_triples != nullptr) {
     return options.kept_triples->pair_units;
   }
-  return options.kept_plan != nullptr && options.includes_combinations
-             ? options.kept_plan->pair_units
-             : no_pairs;
+  return options.kept_plan != nullptr ? options.kept_plan->pair_units : no_pairs;
 }
 
 PairUnitPlanner::PairUnitPlanner(DraftTable& table, UnitTrips& trips, const ShedLimits& limits,

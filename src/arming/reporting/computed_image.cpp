@@ -6,14 +6,14 @@
 
 namespace ras {
 
-TableImage make_table_image(const ComputedTable& computed) {
+TableImage make_table_image(const ComputedTable& computed, FormatLevel level) {
   TableImage image;
   if (computed.local_default) {
     image.common = encode_default_common(computed.local_default->common);
     std::ranges::transform(computed.local_default->zones, std::back_inserter(image.zones),
                            encode_default_zone);
   } else {
-    image = make_table_image(computed.table);
+    image = make_table_image(computed.table, level);
   }
   if (!decode_computed_table(image)) {
     throw InputError("a section of the table exceeds the limits of the table format");

@@ -22,9 +22,10 @@ struct ComputeOptions {
   /// False computes the single entries only, at a fraction of the cost: enough for a follower's
   /// compare_tables or for a preview, but not for a table that is committed.
   bool includes_combinations = true;
-  /// False while a node of the previous release runs. It has no running maximum, and would count a
-  /// radial line and the supply behind it twice. A radial line then has no entry, and is alarmed.
-  bool uses_level_1_rule = true;
+  /// The committed level, whose entry rule the table must keep to. Level 0 has no running maximum,
+  /// and would count a radial line and the supply behind it twice. A radial line then has no entry,
+  /// and is alarmed. Pairs have units of their own from level 2.
+  FormatLevel format_level = newest_format_level;
   /// Once its stop is requested, the combinations that would take a linear program are alarmed
   /// instead, and a search for triples or units ends. The table stays sound, and is finished soon.
   std::stop_token overdue_token;
@@ -33,8 +34,8 @@ struct ComputeOptions {
   /// If not null, the balance list keeps the order of this table's. Events that are open against
   /// both tables then reach the same feeders in each.
   const ArmingTable* previous_table = nullptr;
-  /// From search_unit_candidates, of this or an earlier state. If it is null, or without
-  /// uses_level_1_rule, the table arms no unit.
+  /// From search_unit_candidates, of this or an earlier state. If it is null, or at format level 0,
+  /// the table arms no unit.
   const UnitCandidates* unit_candidates = nullptr;
   /// If not null, the entries of this plan stay unless they fail or have become wasteful.
   const TablePlan* kept_plan = nullptr;
@@ -49,14 +50,10 @@ struct ComputeOptions {
   /// In place of those, it checks and amends the closely coupled triples.
   bool amends_coupled_triples = false;
 
+  bool uses_level_1_rule() const { return format_level >= FormatLevel::level_1; }
   std::span<const double> get_ac_limits_mw() const {
     return ac_corrections == nullptr ? std::span<const double>{} : ac_corrections->branch_limits_mw;
   }
 };
-
-/// The value of ComputeOptions::uses_level_1_rule.
-inline bool uses_level_1_rule(FormatLevel level) {
-  return level >= FormatLevel::level_1;
-}
 
 }  // namespace ras

@@ -88,7 +88,7 @@ void TraceRecorder::advance(TimePoint now) {
   live_ = std::make_shared<const LiveMeasurements>(
       LiveMeasurements{buffer_->get_frames().back(), {frequencies.begin(), frequencies.end()}});
   if (context_.consensus.is_ready_leader &&
-      context_.get_history().format_level >= FormatLevel::level_1) {
+      context_.get_history().format_level >= FormatLevel::level_2) {
     propose_next_segment(now);
   }
 }

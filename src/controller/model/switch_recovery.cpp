@@ -7,7 +7,7 @@ namespace ras {
 std::optional<OperatorRequest> SwitchRecovery::take_request(const FieldHealth& health,
                                                             TimePoint now) {
   if (!context_.consensus.is_ready_leader ||
-      context_.get_history().format_level == FormatLevel::level_0 || !reviews_.try_acquire(now)) {
+      context_.get_history().format_level < FormatLevel::level_2 || !reviews_.try_acquire(now)) {
     return std::nullopt;
   }
   const OutputSwitch committed = context_.get_history().get_output_switch();

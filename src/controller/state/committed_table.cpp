@@ -28,7 +28,7 @@ StoredTable assign_table_id(StoredTable stored, const TableId& id) {
 
 StoredTable make_stored_table(const ComputedTable& computed, const TableId& id,
                               const TableHeader& header, std::uint64_t settings_revision) {
-  TableImage image = make_table_image(computed);
+  TableImage image = make_table_image(computed, header.format_level);
   image.header = header;
   StoredTable stored = assign_table_id(
       {std::move(image), encode_table_details(computed.details), settings_revision}, id);

@@ -7,7 +7,7 @@
 namespace ras {
 namespace {
 
-/// Set in the first byte if the rest is compressed, from level 1. Thousands of substations can
+/// Set in the first byte if the rest is compressed, from level 2. Thousands of substations can
 /// state the same report, and their entries would otherwise delay the next table.
 constexpr std::uint8_t compression_flag = 0x80;
 constexpr std::size_t min_compressed_content_size = 4 << 10;
@@ -28,13 +28,15 @@ FormatLevel get_raised_level(const LogCommand& command) {
   return finish != nullptr ? finish->level : FormatLevel::level_0;
 }
 
-/// Whether a member is set that a replica of level_0 would drop.
-bool needs_level_1(const Settings& settings) {
-  constexpr std::size_t level_0_member_count = 15;
+/// How many members of Settings a replica of each level keeps.
+constexpr std::size_t level_0_settings_member_count = 15;
+constexpr std::size_t level_1_settings_member_count = 19;
+
+bool has_member_set_from(const Settings& settings, std::size_t first_index) {
   const Settings defaults;
   const auto members = settings.tie_fields();
   const auto is_any_set = [&]<std::size_t... Index>(std::index_sequence<Index...>) {
-    return ((Index >= level_0_member_count &&
+    return ((Index >= first_index &&
              std::get<Index>(members) != std::get<Index>(defaults.tie_fields())) ||
             ...);
   };
@@ -132,14 +134,18 @@ FormatLevel get_required_format_level(const OperatorCommand& command) {
       model_change != nullptr ? &model_change->settings : std::get_if<ChangeSettings>(&command);
   const auto* const shed = std::get_if<ShedManually>(&command);
   const auto* const restoration = std::get_if<RestoreFeeders>(&command);
-  if ((change != nullptr && needs_level_1(change->settings)) ||
-      (shed != nullptr && shed->is_relief) ||
+  // Each level has appended its alternatives to those of the previous one.
+  if (command.index() > OperatorCommand(ClearBreakerFailures{}).index() ||
+      (change != nullptr && has_member_set_from(change->settings, level_1_settings_member_count)) ||
       (restoration != nullptr && !restoration->selected_feeders.empty())) {
+    return FormatLevel::level_2;
+  }
+  if (command.index() > OperatorCommand(FinishUpgrade{}).index() ||
+      (change != nullptr && has_member_set_from(change->settings, level_0_settings_member_count)) ||
+      (shed != nullptr && shed->is_relief)) {
     return FormatLevel::level_1;
   }
-  // The alternatives that follow these need level_1.
-  return command.index() <= OperatorCommand(FinishUpgrade{}).index() ? FormatLevel::level_0
-                                                                     : FormatLevel::level_1;
+  return FormatLevel::level_0;
 }
 
 FormatLevel get_required_format_level(const LogCommand& command) {
@@ -152,7 +158,9 @@ FormatLevel get_required_format_level(const LogCommand& command) {
   if (const auto* const records = std::get_if<RecordTrips>(&command)) {
     return records->statements.empty() ? FormatLevel::level_0 : FormatLevel::level_1;
   }
-  // The alternatives that follow these need level_1.
+  if (command.index() > LogCommand(CommitLoopAction{}).index()) {
+    return FormatLevel::level_2;
+  }
   return command.index() <= LogCommand(RaiseFormatLevel{}).index() ? FormatLevel::level_0
                                                                    : FormatLevel::level_1;
 }
@@ -165,7 +173,7 @@ Bytes encode_log_command(const LogCommand& command, FormatLevel level) {
   } else {
     append_encoded(payload, command);
   }
-  if (level >= FormatLevel::level_1 && std::holds_alternative<RecordTrips>(command) &&
+  if (level >= FormatLevel::level_2 && std::holds_alternative<RecordTrips>(command) &&
       payload.size() >= min_compressed_content_size &&
       payload.size() <= max_compressed_content_size) {
     const Bytes frame = compress_bytes(ByteView(payload).subspan(1));

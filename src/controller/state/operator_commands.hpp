@@ -65,7 +65,7 @@ struct RestoreFeeders {
   std::map<FeederId, OpeningId> confirmed_openings;
   /// They close even if their pickup exceeds a step. In ascending order.
   std::vector<FeederId> forced_feeders;
-  /// They close under the same rules as a zone's feeders. In ascending order; from format level 1.
+  /// They close under the same rules as a zone's feeders. In ascending order; from format level 2.
   std::vector<FeederId> selected_feeders;
 
   bool has_named_feeders() const {

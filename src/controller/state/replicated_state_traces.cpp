@@ -35,7 +35,7 @@ void ReplicatedState::apply(const RecordTrace& command, StateChanges& /*changes*
 }
 
 void ReplicatedState::store_closings(std::span<const Closing> closings) {
-  if (closings.empty() || history_.format_level == FormatLevel::level_0) {
+  if (closings.empty() || history_.format_level < FormatLevel::level_2) {
     return;
   }
   auto stored = std::make_shared<std::vector<Closing>>();

@@ -74,7 +74,7 @@ std::optional<Computation> AcChecker::start_check(std::shared_ptr<const GridSnap
         const ComputeOptions options =
             plans.add_to({.default_table = &credited,
                           .thread_count = get_periodic_thread_count(thread_count),
-                          .uses_level_1_rule = uses_level_1_rule(level),
+                          .format_level = level,
                           .ac_corrections = previous ? &previous->corrections : nullptr});
         auto findings = std::make_shared<AcFindings>(
             run_ac_check(model, *snapshot, settings->settings, options));

@@ -21,10 +21,10 @@ void append_last_resort(const GridModel& model, FeederId feeder, LocalDefault& l
 
 ComputedTable compute_default_with_failures(const GridModel& model, const Settings& settings,
                                             std::vector<FeederId> failed_feeders,
-                                            std::size_t thread_count, bool uses_level_1_rule) {
+                                            std::size_t thread_count, FormatLevel format_level) {
   Settings planned = settings;
   planned.inhibited_feeders = unite_feeders(settings.inhibited_feeders, failed_feeders);
-  ComputedTable computed = compute_default_table(model, planned, thread_count, uses_level_1_rule);
+  ComputedTable computed = compute_default_table(model, planned, thread_count, format_level);
   // The substations hold these as the operators' exemptions.
   for (DefaultZone& zone : computed.local_default->zones) {
     zone.inhibited_feeders = intersect_feeders(zone.inhibited_feeders, settings.inhibited_feeders);

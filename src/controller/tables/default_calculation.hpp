@@ -2,6 +2,7 @@
 
 #include "arming/types/settings.hpp"
 #include "arming/types/table_details.hpp"
+#include "scheme/protocol/format_level.hpp"
 
 namespace ras {
 
@@ -9,6 +10,6 @@ namespace ras {
 /// ascending order. A substation opens those only after all of its other feeders.
 ComputedTable compute_default_with_failures(const GridModel& model, const Settings& settings,
                                             std::vector<FeederId> failed_feeders,
-                                            std::size_t thread_count, bool uses_level_1_rule);
+                                            std::size_t thread_count, FormatLevel format_level);
 
 }  // namespace ras

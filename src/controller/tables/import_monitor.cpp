@@ -51,11 +51,11 @@ std::optional<Computation> ImportMonitor::start_search(const GridModel& model,
        previous_mw = previous.limit_mw](std::size_t /*thread_count*/) {
         const auto local_default =
             std::make_shared<const ComputedTable>(decode_stored_table(*stored_default));
-        return run_next_probe({local_default, revisions,
-                               ImportSearch(model, *snapshot, settings->settings,
-                                            {.default_table = local_default.get(),
-                                             .uses_level_1_rule = uses_level_1_rule(level)},
-                                            previous_mw)});
+        return run_next_probe(
+            {local_default, revisions,
+             ImportSearch(model, *snapshot, settings->settings,
+                          {.default_table = local_default.get(), .format_level = level},
+                          previous_mw)});
       }};
 }
 

@@ -95,8 +95,8 @@ std::vector<Computation> PlanKeeper::handle_table(const ComputationResult& resul
     plans_.triples = plan.triples;
   }
   std::vector<Computation> searches;
-  if (!inputs.model.trippable_units.empty() && uses_level_1_rule(inputs.history.format_level) &&
-      unit_search_.try_start(plan_time_)) {
+  if (!inputs.model.trippable_units.empty() &&
+      inputs.history.format_level >= FormatLevel::level_1 && unit_search_.try_start(plan_time_)) {
     searches.push_back(make_unit_search(inputs));
   }
   // Lines that take other units move flows in the whole grid.
@@ -147,7 +147,7 @@ Computation PlanKeeper::make_triple_search(const TableInputs& inputs,
                     model, *snapshot, plans.plan->settings,
                     plans.add_to({.default_table = &credited,
                                   .thread_count = get_periodic_thread_count(thread_count),
-                                  .uses_level_1_rule = uses_level_1_rule(level),
+                                  .format_level = level,
                                   .overdue_token = stop_token,
                                   .ac_corrections = &corrections}))};
           }};

@@ -35,7 +35,7 @@ Settings keep_zone_priorities(Settings settings, const TablePointer& order_table
 void complete_header(const GridModel& model, const GridSnapshot& snapshot, const Settings& settings,
                      const ComputedTable& credited, const ComputedTable& computed,
                      TableHeader& header) {
-  if (uses_level_1_rule(header.format_level)) {
+  if (header.format_level >= FormatLevel::level_1) {
     header.island_contingencies =
         IslandViews(model, make_operating_point(model, snapshot)).list_contingencies();
   }
@@ -66,7 +66,7 @@ ComputedTable compute_single_entries(const GridModel& model, const GridSnapshot&
       model, snapshot, settings,
       {.default_table = &credited,
        .includes_combinations = false,
-       .uses_level_1_rule = !newest || uses_level_1_rule(newest->image.header.format_level),
+       .format_level = newest ? newest->image.header.format_level : newest_format_level,
        .unit_candidates = &candidates,
        .kept_plan = kept_plan},
       *inherit_stored_findings(model, newest));
@@ -122,7 +122,7 @@ Computation TableCalculator::make_leader_table(const TableInputs& inputs, Propos
                 model, *snapshot, keep_zone_priorities(settings->settings, order_table),
                 plans.add_to({.default_table = &credited,
                               .thread_count = thread_count,
-                              .uses_level_1_rule = uses_level_1_rule(base_header.format_level),
+                              .format_level = base_header.format_level,
                               .overdue_token = overdue_token,
                               .previous_table = kept ? &*kept : nullptr,
                               .next_plan = next_plan.get(),

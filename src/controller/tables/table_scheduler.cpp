@@ -339,7 +339,8 @@ void TableScheduler::start_default_table(TimePoint now) {
   const FormatLevel level = history.format_level;
   const auto has_current_format = [&] {
     const DefaultCommon common = decode_default_common(image.common).value_or(DefaultCommon{});
-    return (uses_level_1_rule(level) ? common.secure_deficit_kw : common.inertia_kw_s_per_hz) > 0;
+    return (level >= FormatLevel::level_1 ? common.secure_deficit_kw : common.inertia_kw_s_per_hz) >
+           0;
   };
   std::vector<FeederId> failed_feeders;
   for (const auto& [actuator, failed_at] : context_.state.list_breaker_failures()) {
@@ -397,9 +398,8 @@ void TableScheduler::start_default_table(TimePoint now) {
         header =
             make_default_header(event_sources_, substation_zones_, settings->settings, history),
         id = TableId{std::max(now, earliest_time)}](std::size_t thread_count) {
-         const ComputedTable computed =
-             compute_default_with_failures(model, settings->settings, failed_feeders, thread_count,
-                                           uses_level_1_rule(header.format_level));
+         const ComputedTable computed = compute_default_with_failures(
+             model, settings->settings, failed_feeders, thread_count, header.format_level);
          return ComputationResult{
              ComputationKind::local_default,
              CommitTable{make_stored_table(computed, id, header, settings->revision)}};

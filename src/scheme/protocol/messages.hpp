@@ -157,7 +157,7 @@ struct Telemetry {
   RAS_FIELDS(samples)
 };
 
-/// blocked, from format level 1: the substation was monitor-only, and gave no command.
+/// blocked, from format level 2: the substation was monitor-only, and gave no command.
 enum class TripOutcome : std::uint8_t { tripped, breaker_failed, blocked };
 inline constexpr std::array<std::string_view, 3> trip_outcome_names = {"tripped", "breaker_failed",
                                                                        "blocked"};

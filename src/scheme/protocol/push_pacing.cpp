@@ -23,7 +23,7 @@ Duration compute_extension(std::size_t fragment_count) {
 }  // namespace
 
 Duration get_push_extension(const TableImage& image) {
-  return image.header.format_level == FormatLevel::level_0
+  return image.header.format_level < FormatLevel::level_2
              ? Duration{}
              : compute_extension(count_fragments(image));
 }

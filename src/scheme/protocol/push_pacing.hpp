@@ -8,8 +8,8 @@
 
 namespace ras {
 
-/// What a multicast push of this table takes beyond timing::push_pacing. It is 0 at format level 0,
-/// whose nodes would not wait for it.
+/// What a multicast push of this table takes beyond timing::push_pacing. It is 0 below format
+/// level 2, since older nodes would not wait for it.
 Duration get_push_extension(const TableImage& image);
 /// An upper bound on that, from one of the table's fragments.
 Duration bound_push_extension(const TableFragment& fragment);

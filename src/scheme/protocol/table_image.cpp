@@ -2,11 +2,13 @@
 
 namespace ras {
 
-TableImage make_table_image(const ArmingTable& table) {
+TableImage make_table_image(const ArmingTable& table, FormatLevel level) {
+  const SectionLayout layout =
+      level >= FormatLevel::level_2 ? SectionLayout::packed : SectionLayout::plain;
   TableImage image;
-  image.common = encode_common_section(table.common);
+  image.common = encode_common_section(table.common, layout);
   for (const ZoneSection& zone : table.zones) {
-    image.zones.push_back(encode_zone_section(zone));
+    image.zones.push_back(encode_zone_section(zone, layout));
   }
   return image;
 }

@@ -6,7 +6,7 @@
 namespace ras {
 
 /// Fills TableImage::common and TableImage::zones; the caller sets id and header.
-TableImage make_table_image(const ArmingTable& table);
+TableImage make_table_image(const ArmingTable& table, FormatLevel level = newest_format_level);
 std::optional<ArmingTable> decode_arming_table(const TableImage& image,
                                                ListForm form = ListForm::unpacked);
 

@@ -40,7 +40,7 @@ struct PackedColumn {
 /// returns its minimum, so a decoder can run to its end and check once.
 class ColumnReader {
  public:
-  /// column_counts is by format version, from 1, in ascending order. The versions from
+  /// column_counts is by format version, from 1. The versions from
   /// first_packed_version are those of encode_packed_columns.
   ColumnReader(ByteView bytes, std::initializer_list<std::size_t> column_counts,
                std::uint32_t first_packed_version = UINT32_MAX);

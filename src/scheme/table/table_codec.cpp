@@ -12,12 +12,15 @@ namespace {
 constexpr std::int64_t id_end = std::int64_t{1} << 32;
 constexpr std::uint32_t storm_format_version = 2;
 constexpr std::uint32_t radial_format_version = 3;
-/// The version alone states CommonSection::uses_running_maximum. It is the first that is packed.
+/// The version alone states CommonSection::uses_running_maximum.
 constexpr std::uint32_t running_maximum_format_version = 4;
 /// Format 4, followed by the columns of unit_codec.hpp.
 constexpr std::uint32_t unit_format_version = 5;
-/// The first that is packed.
+/// Formats 4 and 5 in SectionLayout::packed.
+constexpr std::uint32_t packed_format_version = 6;
+constexpr std::uint32_t packed_unit_format_version = 7;
 constexpr std::uint32_t zone_load_format_version = 2;
+constexpr std::uint32_t packed_zone_format_version = 3;
 
 enum CommonColumn : std::uint8_t {
   common_scalars,
@@ -39,9 +42,10 @@ enum CommonColumn : std::uint8_t {
   min_powers,
   // Format 3 adds these: one more than the ID, or 0 for none.
   radial_lines,
-  // Format 4 adds the signed balance. Its storm_term columns have the unassured sets alone.
+  // Format 4 adds the signed balance.
   max_powers,
   max_excesses,
+  // Format 6 adds these. Its storm_term columns have the unassured sets alone.
   packed_storm_terms,
   common_column_count = packed_storm_terms + PackedStormTerms::column_count,
 };
@@ -51,14 +55,16 @@ enum ZoneColumn : std::uint8_t {
   feeder_ids,
   feeder_indices,
   thresholds,
-  // Format 1 continues with these.
+  // Formats 1 and 2 continue with these.
   constraint_ids,
   term_sizes,
   term_members,
   term_weights,
-  unpacked_zone_column_count,
-  // Format 2 has each balance feeder's load, less the distance to the zone's next threshold.
-  balance_loads = constraint_ids,
+  // Format 2 adds each balance feeder's load, less the distance to the zone's next threshold.
+  balance_loads,
+  plain_zone_column_count,
+  // Format 3 continues with these.
+  packed_balance_loads = constraint_ids,
   packed_constraints,
   zone_column_count = packed_constraints + PackedConstraints::column_count,
 };
@@ -175,7 +181,7 @@ ContingencyRule read_contingency_rule(ColumnReader& reader, std::int64_t segment
   return rule;
 }
 
-void append_storm_budget(Columns& columns, const CommonSection& common) {
+void append_storm_budget(Columns& columns, const CommonSection& common, bool is_packed) {
   const StormBudget& storm = common.storm;
   columns[common_scalars].insert(columns[common_scalars].end(),
                                  {storm.assured_count, storm.budget, storm.shared_relief});
@@ -187,7 +193,7 @@ void append_storm_budget(Columns& columns, const CommonSection& common) {
     columns[min_powers].push_back(rule.min_power_kw);
     columns[responses].push_back(rule.response_permille);
   }
-  if (common.uses_running_maximum) {
+  if (is_packed) {
     return PackedStormTerms::append_lists(common, std::span(columns).subspan(packed_storm_terms));
   }
   append_terms(columns, storm_term_columns, storm.terms);
@@ -205,7 +211,7 @@ void read_storm_budget(ColumnReader& reader, CommonSection& common) {
     rule.min_power_kw = reader.read(min_powers, 0, 0, std::int64_t{rule.power_kw} + 1);
     rule.response_permille = reader.read(responses, 0, 0, 1001);
   }
-  if (common.uses_running_maximum) {
+  if (reader.get_format_version() >= packed_format_version) {
     common.storm.packed_terms = std::make_shared<const PackedStormTerms>(
         reader, packed_storm_terms, common.contingencies.size());
     return;
@@ -237,7 +243,8 @@ void read_signed_balance(ColumnReader& reader, CommonSection& common) {
 
 }  // namespace
 
-Bytes encode_common_section(const CommonSection& common) {
+Bytes encode_common_section(const CommonSection& common, SectionLayout layout) {
+  const bool is_packed = layout == SectionLayout::packed && common.uses_running_maximum;
   Columns columns(common_column_count);
   columns[common_scalars] = {common.feeder_count, common.zone_count, common.balance_headroom,
                              std::ssize(common.segment_sizes), std::ssize(common.contingencies)};
@@ -261,7 +268,7 @@ Bytes encode_common_section(const CommonSection& common) {
     columns.resize(gain_losses);
     return encode_columns(columns);
   }
-  append_storm_budget(columns, common);
+  append_storm_budget(columns, common, is_packed);
   if (!has_radial_column) {
     columns.resize(radial_lines);
     return encode_columns(columns, storm_format_version);
@@ -274,18 +281,23 @@ Bytes encode_common_section(const CommonSection& common) {
     return encode_columns(columns, radial_format_version);
   }
   append_signed_balance(columns, common);
-  if (!common.units.empty()) {
-    append_unit_columns(common, columns);
-    return encode_packed_columns(columns, unit_format_version);
+  columns.resize(is_packed ? common_column_count : packed_storm_terms);
+  const bool has_units = !common.units.empty();
+  if (has_units) {
+    append_unit_columns(common, /*has_pairs=*/is_packed, columns);
   }
-  return encode_packed_columns(columns, running_maximum_format_version);
+  return is_packed ? encode_packed_columns(
+                         columns, has_units ? packed_unit_format_version : packed_format_version)
+                   : encode_columns(
+                         columns, has_units ? unit_format_version : running_maximum_format_version);
 }
 
 std::optional<CommonSection> decode_common_section(ByteView bytes, ListForm form) {
   ColumnReader reader(bytes,
-                      {gain_losses, radial_lines, max_powers, common_column_count,
-                       common_column_count + unit_column_count},
-                      running_maximum_format_version);
+                      {gain_losses, radial_lines, max_powers, packed_storm_terms,
+                       packed_storm_terms + unit_column_count, common_column_count,
+                       common_column_count + unit_column_count + pair_unit_column_count},
+                      packed_format_version);
   CommonSection common;
   common.uses_running_maximum = reader.get_format_version() >= running_maximum_format_version;
   common.feeder_count = reader.read(common_scalars);
@@ -314,8 +326,10 @@ std::optional<CommonSection> decode_common_section(ByteView bytes, ListForm form
   if (common.uses_running_maximum) {
     read_signed_balance(reader, common);
   }
-  if (reader.get_format_version() >= unit_format_version) {
-    read_unit_columns(reader, common_column_count, common);
+  if (reader.get_format_version() == unit_format_version) {
+    read_unit_columns(reader, packed_storm_terms, /*has_pairs=*/false, common);
+  } else if (reader.get_format_version() == packed_unit_format_version) {
+    read_unit_columns(reader, common_column_count, /*has_pairs=*/true, common);
   }
   if (common.storm.packed_terms && form == ListForm::unpacked && reader.is_complete()) {
     reader.require(std::exchange(common.storm.packed_terms, nullptr)->unpack_terms(common.storm));
@@ -323,33 +337,36 @@ std::optional<CommonSection> decode_common_section(ByteView bytes, ListForm form
   return reader.is_complete() ? std::optional(std::move(common)) : std::nullopt;
 }
 
-Bytes encode_zone_section(const ZoneSection& zone) {
-  Columns columns(zone_column_count);
+Bytes encode_zone_section(const ZoneSection& zone, SectionLayout layout) {
+  const bool has_loads = !zone.balance_loads.empty();
+  const bool is_packed = layout == SectionLayout::packed && has_loads;
+  Columns columns(is_packed   ? zone_column_count
+                  : has_loads ? plain_zone_column_count
+                              : balance_loads);
   columns[zone_counts] = {zone.zone, std::ssize(zone.feeders), std::ssize(zone.constraints)};
   std::int64_t next_feeder = 0;
   for (const FeederId feeder : zone.feeders) {
     append_ascending(columns[feeder_ids], next_feeder, feeder);
   }
   append_armed_feeders(columns, zone.balance_feeders);
-  if (zone.balance_loads.empty()) {
-    columns.resize(unpacked_zone_column_count);
-    append_constraints(columns, zone.constraints);
-    return encode_columns(columns);
-  }
   for (std::size_t index = 0; index < zone.balance_loads.size(); ++index) {
-    columns[balance_loads].push_back(zone.balance_loads[index] -
-                                     get_threshold_gap(zone.balance_feeders, index));
+    columns[is_packed ? packed_balance_loads : balance_loads].push_back(
+        zone.balance_loads[index] - get_threshold_gap(zone.balance_feeders, index));
+  }
+  if (!is_packed) {
+    append_constraints(columns, zone.constraints);
+    return encode_columns(columns, has_loads ? zone_load_format_version : 1);
   }
   PackedConstraints::append_constraints(zone.constraints,
                                         std::span(columns).subspan(packed_constraints));
-  return encode_packed_columns(columns, zone_load_format_version);
+  return encode_packed_columns(columns, packed_zone_format_version);
 }
 
 std::optional<ZoneSection> decode_zone_section(const CommonSection& common, ByteView bytes,
                                                ListForm form) {
-  ColumnReader reader(bytes, {unpacked_zone_column_count, zone_column_count},
-                      zone_load_format_version);
-  const bool is_packed = reader.get_format_version() >= zone_load_format_version;
+  ColumnReader reader(bytes, {balance_loads, plain_zone_column_count, zone_column_count},
+                      packed_zone_format_version);
+  const bool is_packed = reader.get_format_version() >= packed_zone_format_version;
   ZoneSection zone;
   zone.zone = reader.read(zone_counts, 0, 0, common.zone_count);
   zone.feeders.resize(reader.read_count(zone_counts, feeder_ids));
@@ -360,12 +377,14 @@ std::optional<ZoneSection> decode_zone_section(const CommonSection& common, Byte
     feeder = reader.read_ascending(feeder_ids, next_feeder, common.feeder_count);
   }
   zone.balance_feeders = read_armed_feeders(reader, std::ssize(zone.feeders));
-  if (is_packed) {
+  if (reader.get_format_version() >= zone_load_format_version) {
     zone.balance_loads.resize(zone.balance_feeders.size());
     for (std::size_t index = 0; index < zone.balance_feeders.size(); ++index) {
-      zone.balance_loads[index] =
-          reader.read(balance_loads, get_threshold_gap(zone.balance_feeders, index));
+      zone.balance_loads[index] = reader.read(is_packed ? packed_balance_loads : balance_loads,
+                                              get_threshold_gap(zone.balance_feeders, index));
     }
+  }
+  if (is_packed) {
     PackedConstraints packed(reader, packed_constraints, constraint_count);
     if (form == ListForm::packed) {
       zone.packed_constraints = std::make_shared<const PackedConstraints>(std::move(packed));

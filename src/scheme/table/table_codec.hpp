@@ -8,10 +8,18 @@
 
 namespace ras {
 
-Bytes encode_common_section(const CommonSection& common);
-Bytes encode_zone_section(const ZoneSection& zone);
+enum class SectionLayout : std::uint8_t {
+  /// Of format levels 0 and 1. It has no ContingencyRule::pair_units.
+  plain,
+  /// From format level 2: a field node reads the terms and the constraints in place.
+  packed,
+};
 
-/// How a decoder returns the terms and the constraints of a table of format level 1.
+Bytes encode_common_section(const CommonSection& common,
+                            SectionLayout layout = SectionLayout::packed);
+Bytes encode_zone_section(const ZoneSection& zone, SectionLayout layout = SectionLayout::packed);
+
+/// How a decoder returns the terms and the constraints of a section in SectionLayout::packed.
 enum class ListForm : std::uint8_t {
   unpacked,
   /// As packed_lists.hpp has them. Only the entry rule reads that form, and it cannot be encoded.

@@ -1,5 +1,6 @@
 #include "scheme/table/unit_codec.hpp"
 
+#include "base/errors.hpp"
 #include "scheme/table/unit_rule.hpp"
 
 namespace ras {
@@ -19,15 +20,17 @@ enum UnitColumn : std::uint8_t {
   unit_indices,
   /// By contingency.
   source_counts,
+  /// Only with has_pairs.
   pair_counts,
   pair_partners,
 };
-static_assert(pair_partners + 1 == unit_column_count);
+static_assert(pair_counts == unit_column_count);
+static_assert(pair_partners + 1 == unit_column_count + pair_unit_column_count);
 
 }  // namespace
 
-void append_unit_columns(const CommonSection& common, Columns& columns) {
-  Columns added(unit_column_count);
+void append_unit_columns(const CommonSection& common, bool has_pairs, Columns& columns) {
+  Columns added(unit_column_count + (has_pairs ? pair_unit_column_count : 0));
   added[unit_counts] = {common.max_generation_trip_kw, std::ssize(common.units)};
   std::int64_t next_id = 0;
   for (const ArmedUnit& unit : common.units) {
@@ -51,6 +54,10 @@ void append_unit_columns(const CommonSection& common, Columns& columns) {
     const ContingencyRule& rule = common.contingencies[id];
     append_indices(rule.units);
     added[source_counts].push_back(rule.source_count);
+    if (!has_pairs) {
+      RAS_CHECK(rule.pair_units.empty(), "contingency {} has pair_units below format level 2", id);
+      continue;
+    }
     added[pair_counts].push_back(std::ssize(rule.pair_units));
     std::int64_t next_partner = std::int64_t{id} + 1;
     for (const PairUnits& pair : rule.pair_units) {
@@ -62,7 +69,8 @@ void append_unit_columns(const CommonSection& common, Columns& columns) {
   std::ranges::move(added, std::back_inserter(columns));
 }
 
-void read_unit_columns(ColumnReader& reader, std::size_t first_column, CommonSection& common) {
+void read_unit_columns(ColumnReader& reader, std::size_t first_column, bool has_pairs,
+                       CommonSection& common) {
   common.max_generation_trip_kw = reader.read(first_column + unit_counts);
   common.units.resize(reader.read_count(first_column + unit_counts, first_column + unit_ids));
   reader.require(!common.units.empty() && common.units.size() <= max_armed_unit_count);
@@ -92,7 +100,8 @@ void read_unit_columns(ColumnReader& reader, std::size_t first_column, CommonSec
     read_indices(rule.units);
     rule.source_count = reader.read(first_column + source_counts);
     rule.pair_units.resize(
-        reader.read_count(first_column + pair_counts, first_column + pair_partners));
+        has_pairs ? reader.read_count(first_column + pair_counts, first_column + pair_partners)
+                  : 0);
     reader.require(rule.source_count > 0 &&
                    (rule.loss == 0 || (rule.units.empty() && rule.pair_units.empty())));
     std::int64_t next_partner = std::int64_t{id} + 1;

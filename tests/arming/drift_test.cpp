@@ -1,5 +1,6 @@
 #include <cmath>
 #include <functional>
+#include <random>
 
 #include "arming/estimation/drift_meter.hpp"
 #include "arming/estimation/operating_point.hpp"
@@ -123,6 +124,44 @@ TEST_F(DriftTest, SteadyZoneGetsTheDriftOfTheOthers) {
     return model.get_feeder_zone(feeder) == 0 ? 1 : get_ramp(time_s, feeder);
   });
   EXPECT_NEAR(meter.compute_zone_drifts().at(0), 0.02, 0.001);
+}
+
+TEST_F(DriftTest, MeterNoiseOfAZoneWithNoLoadIsNoDrift) {
+  std::mt19937 random(1);
+  std::uniform_real_distribution noise(-0.002, 0.002);
+  add_samples(30s, [&](double time_s, FeederId feeder) {
+    return model.get_feeder_zone(feeder) == 0 ? noise(random) : get_ramp(time_s, feeder);
+  });
+  EXPECT_THAT(meter.compute_zone_drifts(), Each(FloatNear(0.02, 0.001)));
+}
+
+TEST_F(DriftTest, FluctuationOfAVerySmallZoneStaysInThatZone) {
+  for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
+    model.feeders[feeder].load_mw *= model.get_feeder_zone(feeder) == 0 ? 0.005 : 1;
+  }
+  add_samples(30s, [&](double time_s, FeederId feeder) {
+    return model.get_feeder_zone(feeder) == 0 ? 1.5 + 0.5 * std::sin(time_s)
+                                              : get_ramp(time_s, feeder);
+  });
+  const std::vector<float> drifts = meter.compute_zone_drifts();
+  EXPECT_GT(drifts[0], 0.5);
+  EXPECT_THAT(std::vector(drifts.begin() + 1, drifts.end()), Each(testing::Lt(0.05)));
+}
+
+TEST_F(DriftTest, MeterNoiseOfAZoneWithNoLoadIsNoDeviation) {
+  const auto set_zone_readings = [&](double nominal_share) {
+    for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
+      if (model.get_feeder_zone(feeder) == 0) {
+        snapshot.feeders[feeder].mw = float(nominal_share * model.feeders[feeder].load_mw);
+      }
+    }
+  };
+  set_zone_readings(0.0005);
+  const TableDetails details = compute({.includes_combinations = false}).details;
+  set_zone_readings(-0.0005);
+  EXPECT_EQ(describe_deviation(model, details, 1s, snapshot), std::nullopt);
+  set_zone_readings(0.02);
+  EXPECT_NE(describe_deviation(model, details, 1s, snapshot), std::nullopt);
 }
 
 TEST_F(DriftTest, FrozenFeedersDoNotDiluteTheDrift) {

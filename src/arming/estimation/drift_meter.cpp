@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <span>
 
 #include "arming/estimation/screening_parameters.hpp"
@@ -22,6 +23,16 @@ constexpr float min_step = 0.0025F;
 constexpr float usual_age_factor = 1.25F;
 /// A history shorter than a table's life is extrapolated, but not beyond this drift.
 constexpr float max_extrapolated_drift = 0.03F;
+/// A feeder that reads less than this share of its nominal load, or than min_reading_mw, shows only
+/// the noise of its meter.
+constexpr double min_reading_share = 0.02;
+constexpr double min_reading_mw = 0.01;
+/// A zone's change is a fraction of at least this share of its nominal load, since the drift also
+/// applies to the load that returns.
+constexpr float min_zone_load_share = 0.1F;
+/// A zone with less than this share of the mean measured load counts towards the drift of the other
+/// zones only in proportion to its load.
+constexpr float full_weight_load_share = 0.25F;
 
 Duration get_usual_table_age() {
   return timing::snapshot_lead + timing::table_period;
@@ -54,6 +65,22 @@ float find_max_change(std::span<const float> changes, std::size_t window_size) {
   return max_change;
 }
 
+bool shows_load(const Feeder& feeder, float reading_mw) {
+  return std::abs(reading_mw) >=
+         std::max(min_reading_mw, min_reading_share * std::abs(feeder.load_mw));
+}
+
+/// By zone, from 0 to 1.
+std::vector<float> compute_zone_weights(std::vector<float> magnitudes_mw) {
+  const float full_weight_mw = full_weight_load_share *
+                               std::reduce(magnitudes_mw.begin(), magnitudes_mw.end()) /
+                               float(magnitudes_mw.size());
+  for (float& value : magnitudes_mw) {
+    value = value > 0 ? std::min(1.0F, value / full_weight_mw) : 0;
+  }
+  return magnitudes_mw;
+}
+
 }  // namespace
 
 void DriftMeter::adopt_model(const GridModel& successor) {
@@ -62,6 +89,7 @@ void DriftMeter::adopt_model(const GridModel& successor) {
   for (Interval& interval : intervals_) {
     interval.changes.resize(successor.zones.size());
     interval.pickup_changes.resize(successor.zones.size());
+    interval.weights.resize(successor.zones.size());
   }
 }
 
@@ -93,9 +121,12 @@ void DriftMeter::add_sample(std::vector<float> feeder_mw, TimePoint time,
     std::vector<float> changes(model_->zones.size());
     std::vector<float> magnitudes_mw(changes.size());
     std::vector<float> pickup_changes(changes.size());
+    std::vector<float> nominal_mw(changes.size());
     for (FeederId feeder = 0; feeder < feeder_mw.size(); ++feeder) {
-      if (feeder_mw[feeder] != 0 && feeder_mw_[feeder] != 0) {
-        const ZoneId zone = model_->get_feeder_zone(feeder);
+      const Feeder& item = model_->feeders[feeder];
+      const ZoneId zone = model_->get_feeder_zone(feeder);
+      nominal_mw[zone] += float(std::abs(item.load_mw));
+      if (shows_load(item, feeder_mw[feeder]) && shows_load(item, feeder_mw_[feeder])) {
         const float change_mw = std::abs(feeder_mw[feeder]) - std::abs(feeder_mw_[feeder]);
         changes[zone] += change_mw;
         pickup_changes[zone] += !is_picking_up.empty() && is_picking_up[feeder] ? change_mw : 0;
@@ -103,11 +134,13 @@ void DriftMeter::add_sample(std::vector<float> feeder_mw, TimePoint time,
       }
     }
     for (ZoneId zone = 0; zone < changes.size(); ++zone) {
-      changes[zone] = magnitudes_mw[zone] > 0 ? changes[zone] / magnitudes_mw[zone] : 0;
-      pickup_changes[zone] =
-          magnitudes_mw[zone] > 0 ? pickup_changes[zone] / magnitudes_mw[zone] : 0;
+      const float size_mw = std::max(
+          {magnitudes_mw[zone], min_zone_load_share * nominal_mw[zone], float{min_reading_mw}});
+      changes[zone] /= size_mw;
+      pickup_changes[zone] /= size_mw;
     }
-    intervals_.push_back({sampled_at_, std::move(changes), std::move(pickup_changes)});
+    intervals_.push_back({sampled_at_, std::move(changes), std::move(pickup_changes),
+                          compute_zone_weights(std::move(magnitudes_mw))});
     while (time - intervals_.front().start > ScreeningParameters::drift_history_length) {
       intervals_.pop_front();
     }
@@ -153,20 +186,24 @@ std::vector<float> DriftMeter::compute_zone_drifts(std::span<const float> earlie
   }
   const auto zone_count = static_cast<float>(drifts.size());
   std::vector<float> mean_changes(intervals_.size());
+  std::vector<float> weighted_drifts(drifts.size());
   for (ZoneId zone = 0; zone < drifts.size(); ++zone) {
-    const std::vector<float> changes = list_zone_changes(zone);
-    drifts[zone] = std::max(drifts[zone], compute_drift(changes));
+    std::vector<float> changes = list_zone_changes(zone);
+    const float earlier_drift = drifts[zone];
+    drifts[zone] = std::max(earlier_drift, compute_drift(changes));
     for (std::size_t index = 0; index < changes.size(); ++index) {
+      changes[index] *= intervals_[index].weights[zone];
       mean_changes[index] += changes[index] / zone_count;
     }
+    weighted_drifts[zone] =
+        std::max(earlier_drift * intervals_.back().weights[zone], compute_drift(changes));
   }
   // A zone that has been steady, or is not measured, can start to move as the others do.
   // A margin covers a change that all zones share only if its norm is within max_change_norm.
   const float min_drift =
-      std::max(select_quantile(drifts, 0.75),
+      std::max(select_quantile(std::move(weighted_drifts), 0.75),
                compute_drift(mean_changes) * std::sqrt(zone_count) / max_change_norm);
-  std::ranges::replace_if(
-      drifts, [&](float drift) { return drift < min_drift; }, min_drift);
+  std::ranges::replace_if(drifts, [&](float drift) { return drift < min_drift; }, min_drift);
   return drifts;
 }
 

@@ -39,6 +39,8 @@ class DriftMeter {
     std::vector<float> changes;
     /// The part of changes that is pick-up after a reclose. It does not recur once it has ended.
     std::vector<float> pickup_changes;
+    /// By zone, from 0 to 1: how much its change counts towards the drift of the other zones.
+    std::vector<float> weights;
   };
 
   /// By interval, without steps and past pick-ups.

@@ -17,8 +17,11 @@ constexpr double min_load_tolerance = 0.01;
 constexpr double load_tolerance_per_s = 0.25 / 100;
 /// A unit follows the load and the other units, so it moves further than a zone does.
 constexpr double unit_tolerance_factor = 3;
-/// The noise of a meter can exceed any fraction of a very small unit.
-constexpr double min_unit_tolerance_mw = 0.1;
+/// The noise of a meter can exceed any fraction of a very small unit, or of a zone with no load.
+constexpr double min_tolerance_mw = 0.1;
+/// That noise grows with the meter's range, so a feeder counts with this share of its nominal load
+/// or more.
+constexpr double min_feeder_size_share = 0.25;
 
 std::optional<std::string> describe_switching(const GridModel& model, ElementKind kind,
                                               const std::vector<bool>& expected_positions,
@@ -40,13 +43,15 @@ std::optional<std::string> describe_load_change(const GridModel& model, const Op
   for (FeederId feeder = 0; feeder < grid.feeders.size(); ++feeder) {
     const PointState& state = grid.feeders[feeder];
     const ZoneId zone = model.get_feeder_zone(feeder);
-    sizes_mw[zone] += std::max<double>(std::abs(state.mw), std::abs(point.feeder_mw[feeder]));
+    sizes_mw[zone] +=
+        std::max<double>({std::abs(state.mw), std::abs(point.feeder_mw[feeder]),
+                          min_feeder_size_share * std::abs(model.feeders[feeder].load_mw)});
     if (state.is_closed || !ignores_open_feeders) {
       changes_mw[zone] += state.mw - point.feeder_mw[feeder];
     }
   }
   for (ZoneId zone = 0; zone < changes_mw.size(); ++zone) {
-    if (std::abs(changes_mw[zone]) > tolerance * sizes_mw[zone]) {
+    if (std::abs(changes_mw[zone]) > std::max(min_tolerance_mw, tolerance * sizes_mw[zone])) {
       return fmt::format("the load of {} differs by {:+.1f} MW", model.zones[zone].name,
                          changes_mw[zone]);
     }
@@ -62,7 +67,7 @@ std::optional<std::string> describe_redispatch(const GridModel& model, const Ope
     const double size_mw =
         std::max(model.generators[index].capacity_mw, std::abs(point.generator_mw[index]));
     if (state.is_trusted && size_mw > 0 &&
-        std::abs(change_mw) > std::max(min_unit_tolerance_mw, tolerance * size_mw)) {
+        std::abs(change_mw) > std::max(min_tolerance_mw, tolerance * size_mw)) {
       return fmt::format("the output of {} differs by {:+.1f} MW",
                          get_element_name(model, {ElementKind::generator, index}), change_mw);
     }

@@ -123,5 +123,45 @@ TEST_F(DriftOverloadTest, OnlyTheBranchIsAlarmedIfNoFeederRelievesIt) {
   EXPECT_THAT(details.alarms, has_alarm(ArmingAlarmKind::base_overload));
 }
 
+enum class Unavailability : std::uint8_t { zone_cap, degraded, silent, failed_breaker };
+
+class UnrelievedBranchTest : public DriftOverloadTest,
+                             public testing::WithParamInterface<Unavailability> {};
+
+TEST_P(UnrelievedBranchTest, IsABaseOverloadThatAlarmsNoDistantSingle) {
+  for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
+    if (model.get_feeder_zone(feeder) != zone) {
+      continue;
+    }
+    SubstationHealth& health = snapshot.substations[model.get_feeder_substation(feeder)];
+    switch (GetParam()) {
+      case Unavailability::zone_cap:
+        settings.zone_caps_mw[zone] = 0;
+        break;
+      case Unavailability::degraded:
+        health = SubstationHealth::degraded;
+        break;
+      case Unavailability::silent:
+        health = SubstationHealth::silent;
+        break;
+      case Unavailability::failed_breaker:
+        snapshot.feeders[feeder].has_failed_breaker = true;
+        break;
+    }
+  }
+  const TableDetails details = compute().details;
+  ASSERT_EQ(details.base_overloads.size(), 1);
+  EXPECT_EQ(details.base_overloads[0].branch, model.contingencies[line].element);
+  std::size_t alarmed_count = 0;
+  for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
+    alarmed_count += is_alarmed(details, Contingencies{id}) ? 1 : 0;
+  }
+  EXPECT_LT(alarmed_count, model.contingencies.size() / 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Causes, UnrelievedBranchTest,
+                         testing::Values(Unavailability::zone_cap, Unavailability::degraded,
+                                         Unavailability::silent, Unavailability::failed_breaker));
+
 }  // namespace
 }  // namespace ras

@@ -96,19 +96,15 @@ class TableCalculation {
         credit_(options_.default_table, model_, snapshot_, settings_, point_.feeder_mw,
                 balance_.get_headroom_mw()),
         unit_trips_(list_units(searches_units || searches_pair_units(options))),
-        limits_(make_limits()),
-        outages_(model_, power_flow_, point_, solution_, settings_, make_outage_options()) {
+        limits_(make_limits()) {
     if (unit_trips_) {
       balance_.set_unit_trips(*unit_trips_);
-    }
-    if (!settings_.zone_caps_mw.empty()) {
-      limit_capped_zones();
     }
   }
 
   UnitCandidates search_units() {
-    const ShedOrder order = make_order();
-    DraftTable draft(outages_, order, make_common_section(order));
+    const ShedOrder order = build_outages_and_order();
+    DraftTable draft(*outages_, order, make_common_section(order));
     SinglePlanner planner = make_planner(draft);
     UnitCandidates candidates = candidates_;
     candidates.resize(model_.contingencies.size());
@@ -121,11 +117,11 @@ class TableCalculation {
   }
 
   ComputedTable compute() {
-    const ShedOrder order = make_order();
+    const ShedOrder order = build_outages_and_order();
     for (const ContingencyId line : radial_lines_.get_lines()) {
       balance_.skip_separated_load(line, std::span(order.feeders).first(order.available_count));
     }
-    DraftTable draft(outages_, order, make_common_section(order));
+    DraftTable draft(*outages_, order, make_common_section(order));
     ComputedTable computed;
     TableDetails& details = computed.details;
     describe_state(details);
@@ -237,7 +233,30 @@ class TableCalculation {
     return limits;
   }
 
-  OutageOptions make_outage_options() const {
+  /// The branches' limits decide which feeders a capped zone arms, and the armed feeders decide
+  /// which branches the base shed relieves. No entry could meet the limit of any other branch near
+  /// its rating, so it becomes a base overload.
+  ShedOrder build_outages_and_order() {
+    const std::vector<FeederUse> uncapped_uses = uses_;
+    std::vector<std::uint32_t> unrelieved_branches;
+    while (true) {
+      outages_.emplace(model_, power_flow_, point_, solution_, settings_,
+                       make_outage_options(unrelieved_branches));
+      if (!settings_.zone_caps_mw.empty()) {
+        uses_ = uncapped_uses;
+        limit_capped_zones();
+      }
+      ShedOrder order = make_order();
+      const std::vector<std::uint32_t> branches =
+          list_unrelieved_branches(*outages_, order, optional_relief_share * limits_.surplus_mw);
+      if (branches.empty()) {
+        return order;
+      }
+      unrelieved_branches = merge_unique<std::uint32_t>({unrelieved_branches, branches});
+    }
+  }
+
+  OutageOptions make_outage_options(std::span<const std::uint32_t> unrelieved_branches) const {
     return {.thread_count = options_.thread_count,
             .measured_drifts = snapshot_.zone_drifts,
             .branch_limits_mw = options_.get_ac_limits_mw(),
@@ -245,13 +264,14 @@ class TableCalculation {
                                        unit_trips_ ? balance_.get_headroom_mw() : 0),
             .radial_lines = radial_lines_,
             .unit_trips = limits_.unit_trips,
-            .max_surplus_mw = limits_.surplus_mw};
+            .max_surplus_mw = limits_.surplus_mw,
+            .unrelieved_branches = unrelieved_branches};
   }
 
   /// A capped zone keeps its feeders from table to table, unless a single needs others.
   void limit_capped_zones() {
     const ShedOrder uncapped_order = make_order();
-    DraftTable uncapped(outages_, uncapped_order, make_common_section(uncapped_order));
+    DraftTable uncapped(*outages_, uncapped_order, make_common_section(uncapped_order));
     plan_singles(uncapped);
     const ComputedTable* const fallback = options_.default_table;
     const LocalDefault* const local_default =
@@ -263,7 +283,7 @@ class TableCalculation {
     }
     const auto plan_secure_entries = [&] {
       const ShedOrder order = make_order();
-      DraftTable draft(outages_, order, make_common_section(order));
+      DraftTable draft(*outages_, order, make_common_section(order));
       plan_singles(draft);
       return list_secure_entries(draft);
     };
@@ -350,7 +370,7 @@ class TableCalculation {
   }
 
   ShedOrder make_order() const {
-    return make_shed_order(model_, outages_, settings_, point_.feeder_mw, uses_,
+    return make_shed_order(model_, *outages_, settings_, point_.feeder_mw, uses_,
                            balance_.compute_max_deficit_mw(), options_.previous_table,
                            credit_.list_balance_feeders());
   }
@@ -440,7 +460,7 @@ class TableCalculation {
   DefaultCredit credit_;
   std::optional<UnitTrips> unit_trips_;
   ShedLimits limits_;
-  OutageModel outages_;
+  std::optional<OutageModel> outages_;
 };
 
 }  // namespace

@@ -134,7 +134,7 @@ OutageModel::OutageModel(const GridModel& model, const PowerFlow& power_flow,
   intact_flows_ = make_flow_vector(model, monitored_, solution);
   find_own_rows(model, options.radial_lines);
   compute_columns(model, power_flow, options);
-  set_limits(list_sheddable_loads(model, point, settings));
+  set_limits(list_sheddable_loads(model, point, settings), options.unrelieved_branches);
   capacity_effect_ = {model,
                       power_flow,
                       sensitivities_,
@@ -250,7 +250,8 @@ float OutageModel::compute_max_relief(std::uint32_t row,
 }
 
 /// Until here each monitored row is a fraction of the rating.
-void OutageModel::set_limits(std::span<const BusInjection> sheddable_loads) {
+void OutageModel::set_limits(std::span<const BusInjection> sheddable_loads,
+                             std::span<const std::uint32_t> unrelieved_branches) {
   const Eigen::ArrayXf gaps = compute_gaps();
   for (std::uint32_t row = 0; row < monitored_.size(); ++row) {
     const float flow = std::abs(intact_flows_[row]);
@@ -260,6 +261,7 @@ void OutageModel::set_limits(std::span<const BusInjection> sheddable_loads) {
     if (worst + 2 * base_flow_clearance <= 1) {
       target = std::max(target, worst + base_flow_clearance);
     } else if (flow + 2 * base_flow_clearance > 1 ||
+               std::ranges::binary_search(unrelieved_branches, monitored_[row].branch) ||
                compute_max_relief(row, sheddable_loads) < base_relief_reserve * (worst - target)) {
       // A branch that is within its rating gives up its margin, and as little else as it can.
       const float room = 2 * base_flow_clearance + (flow > 1 ? min_margin_ : 0);
@@ -269,6 +271,7 @@ void OutageModel::set_limits(std::span<const BusInjection> sheddable_loads) {
       target = std::max(target, flow / limit + get_base_margin(row) + base_flow_clearance);
     } else {
       target = near_limit_target;
+      near_limit_rows_.push_back(row);
     }
   }
 }

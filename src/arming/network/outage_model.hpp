@@ -60,6 +60,9 @@ struct OutageOptions {
   const UnitTrips* unit_trips = nullptr;
   /// With unit_trips: the most that an entry sheds beyond its lost supply.
   double max_surplus_mw = 0;
+  /// In ascending order: the branches that no base shed keeps within their limit. Each is a base
+  /// overload if drift can take it to its rating.
+  std::span<const std::uint32_t> unrelieved_branches;
 };
 
 class OutageModel {
@@ -81,6 +84,8 @@ class OutageModel {
   /// cheap shed to prevent it. Their limit is raised, so that other contingencies do not shed for
   /// them.
   const std::vector<std::uint32_t>& get_base_overloads() const { return base_overloads_; }
+  /// The other rows that drift can take to their rating. They rely on the base shed.
+  const std::vector<std::uint32_t>& get_near_limit_rows() const { return near_limit_rows_; }
   double get_gain(ContingencyId contingency) const { return gains_[contingency]; }
   bool has_unit_gains() const { return has_unit_gains_; }
 
@@ -148,7 +153,8 @@ class OutageModel {
                        const OutageOptions& options);
   Eigen::ArrayXf compute_gaps() const;
   float compute_max_relief(std::uint32_t row, std::span<const BusInjection> sheddable_loads) const;
-  void set_limits(std::span<const BusInjection> sheddable_loads);
+  void set_limits(std::span<const BusInjection> sheddable_loads,
+                  std::span<const std::uint32_t> unrelieved_branches);
   void raise_limit(std::uint32_t row, float limit);
 
   std::vector<MonitoredBranch> monitored_;
@@ -165,6 +171,7 @@ class OutageModel {
   /// Allows for the errors of the measurements on a branch that drift hardly moves.
   float min_margin_;
   std::vector<std::uint32_t> base_overloads_;
+  std::vector<std::uint32_t> near_limit_rows_;
   /// By contingency: the monitored rows of its branch and of those behind it, in ascending order.
   std::vector<std::vector<std::uint32_t>> own_rows_;
   std::vector<std::uint8_t> splits_grid_;

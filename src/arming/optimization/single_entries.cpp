@@ -367,7 +367,42 @@ SingleEntry make_initial_entry(const OutageModel& outages, const ShedOrder& orde
   return entry;
 }
 
+ShedPlan extend_base_shed(const OutageModel& outages, const ShedOrder& order,
+                          const FlowVector& targets, double max_mw, Shed& shed) {
+  return optimize_shed(outages, order, Outage(outages, {}),
+                       {.max_cost = max_best_effort_cost,
+                        .accepts_shortfall = true,
+                        .targets = &targets,
+                        .max_added_mw = max_mw - order.compute_load_mw(shed.members)},
+                       shed);
+}
+
 }  // namespace
+
+std::vector<std::uint32_t> list_unrelieved_branches(const OutageModel& outages,
+                                                    const ShedOrder& order, double max_mw) {
+  if (outages.get_near_limit_rows().empty()) {
+    return {};
+  }
+  const FlowVector targets = outages.get_targets().array() - base_flow_clearance;
+  Shed shed(outages, order);
+  std::vector<Rank> silent_ranks = extend_base_shed(outages, order, targets, max_mw, shed).ranks;
+  std::erase_if(silent_ranks, [&](Rank rank) { return !order.feeders[rank].is_silent; });
+  shed.remove_feeders(outages, order, silent_ranks);
+  std::vector<ShedLoad> loads;
+  order.list_shed_loads(shed.members, loads);
+  const Outage intact(outages, {});
+  std::vector<std::uint32_t> branches;
+  for (const std::uint32_t row : outages.get_near_limit_rows()) {
+    const float flow = outages.get_base_flows()[row] + shed.effect[row];
+    if (std::abs(flow) + intact.compute_margin(row, loads) >
+        targets[row] + base_flow_clearance / 2) {
+      branches.push_back(outages.get_monitored({row}).branch);
+    }
+  }
+  std::ranges::sort(branches);
+  return branches;
+}
 
 ShedPlan plan_base_shed(const OutageModel& outages, const ShedOrder& order, double max_mw,
                         ShedPlan kept) {
@@ -379,12 +414,7 @@ ShedPlan plan_base_shed(const OutageModel& outages, const ShedOrder& order, doub
   }
   const FlowVector targets = outages.get_targets().array() - base_flow_clearance;
   const auto extend_shed = [&](Shed& extended) {
-    return optimize_shed(outages, order, intact,
-                         {.max_cost = max_best_effort_cost,
-                          .accepts_shortfall = true,
-                          .targets = &targets,
-                          .max_added_mw = max_mw - order.compute_load_mw(extended.members)},
-                         extended);
+    return extend_base_shed(outages, order, targets, max_mw, extended);
   };
   Shed kept_shed = shed;
   ShedPlan fresh = extend_shed(shed);

@@ -64,6 +64,11 @@ struct SingleGoal {
 ShedPlan plan_base_shed(const OutageModel& outages, const ShedOrder& order, double max_mw,
                         ShedPlan kept);
 
+/// The branches of OutageModel::get_near_limit_rows that a base shed of up to max_mw, without the
+/// silent and failed feeders, does not take to their targets. In ascending order.
+std::vector<std::uint32_t> list_unrelieved_branches(const OutageModel& outages,
+                                                    const ShedOrder& order, double max_mw);
+
 /// Computes the entry that covers the deficit and every overload. If the goal's bounds allow none,
 /// the entry sheds what cheaply lessens the overloads.
 SingleEntry compute_single_entry(const OutageModel& outages, const ShedOrder& order,

@@ -10,8 +10,6 @@
 namespace ras {
 namespace {
 
-/// Of the safe surplus, for relief that security does not depend on. Three such entries fit.
-constexpr double optional_relief_share = 0.25;
 /// Of the gap to the first under-frequency stage. The rest is for the response that goes with the
 /// tripped units, and for drift.
 constexpr double silent_gap_share = 0.75;

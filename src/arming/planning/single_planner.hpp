@@ -7,6 +7,9 @@
 
 namespace ras {
 
+/// Of the safe surplus, for relief that security does not depend on. Three such entries fit.
+inline constexpr double optional_relief_share = 0.25;
+
 /// How the singles of a table follow those of its predecessor.
 struct KeptSingles {
   /// Null if every entry is planned from nothing.

@@ -203,7 +203,8 @@ std::vector<float> DriftMeter::compute_zone_drifts(std::span<const float> earlie
   const float min_drift =
       std::max(select_quantile(std::move(weighted_drifts), 0.75),
                compute_drift(mean_changes) * std::sqrt(zone_count) / max_change_norm);
-  std::ranges::replace_if(drifts, [&](float drift) { return drift < min_drift; }, min_drift);
+  std::ranges::replace_if(
+      drifts, [&](float drift) { return drift < min_drift; }, min_drift);
   return drifts;
 }
 

@@ -158,6 +158,7 @@ The [manual](../README.md#documentation) describes the product of today.
 - [Relays, meters and the station LAN](bugs/detection/)
 - [The IEC 104 server](bugs/iec104/)
 - [Cases, registers and provisioning](bugs/input/)
+- [Storms, size and the quorum](bugs/limits/)
 - [The local default](bugs/local-default/)
 - [Make-ups and top-ups](bugs/makeup/)
 - [Changes of the model](bugs/model/)

@@ -107,7 +107,9 @@ void AlarmCollector::update_alarms(Duration monotonic) {
     }
   }
   if (components_.consensus.is_caught_up) {
-    components_.episode_alarms.add_alarms(components_.context, components_.registry, now, alarms);
+    components_.computation_failures.run_step("alarms", monotonic, [&] {
+      components_.episode_alarms.add_alarms(components_.context, components_.registry, now, alarms);
+    });
     components_.makeup_planner.add_alarms(alarms);
     add_defective_breaker_alarm(components_.get_model(), components_.state, alarms);
     add_tripped_unit_alarm(components_.context, alarms);

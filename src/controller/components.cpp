@@ -27,6 +27,7 @@ ControllerComponents::ControllerComponents(ControllerSetup& setup, raft::StoredS
       endorser(context, controller_count, std::move(setup.sign_statement)),
       distributor(context, registry, field_monitor.get_health(), endorser,
                   std::move(setup.sign_fragments), setup.unicast_rate_mbit_s),
+      computation_failures(setup.catches_step_errors),
       rollout(context, !setup.unicast_rate_mbit_s),
       model_recovery(context, std::move(setup.deployed_model)) {
   status.controller = index;

@@ -27,20 +27,25 @@ void catch_computation_errors(Computation& computation) {
   };
 }
 
+void ComputationFailures::record_failure(std::string_view name, std::string error,
+                                         Duration monotonic) {
+  failures_[std::string(name)] = {std::move(error),
+                                  monotonic + ControllerParameters::computation_alarm_timeout};
+}
+
 void ComputationFailures::record_result(const ComputationResult& result, Duration monotonic) {
+  const auto index = static_cast<std::size_t>(result.kind);
   if (result.error) {
-    failures_[result.kind] = {*result.error,
-                              monotonic + ControllerParameters::computation_alarm_timeout};
-  } else {
-    failures_.erase(result.kind);
+    record_failure(kind_names.at(index), *result.error, monotonic);
+  } else if (index < kind_names.size()) {
+    failures_.erase(std::string(kind_names[index]));
   }
 }
 
 void ComputationFailures::add_alarms(Duration monotonic, std::vector<Alarm>& alarms) const {
-  for (const auto& [kind, failure] : failures_) {
+  for (const auto& [name, failure] : failures_) {
     if (monotonic < failure.expires_at) {
-      add_alarm(alarms, alarm_names::computation_failed,
-                std::string(kind_names.at(static_cast<std::size_t>(kind))), failure.error);
+      add_alarm(alarms, alarm_names::computation_failed, name, failure.error);
     }
   }
 }

@@ -150,7 +150,8 @@ void ConsensusDriver::handle_consensus_output(raft::Output consensus_output, Tim
     start_snapshot_encoding(*consensus_output.due_snapshot_index);
   }
   for (const raft::PeerBytes& message : consensus_output.messages) {
-    router_.handle_peer_message(message, now);
+    components_.computation_failures.run_step("message", components_.clock.get_monotonic(now),
+                                              [&] { router_.handle_peer_message(message, now); });
   }
 }
 
@@ -203,7 +204,10 @@ void ConsensusDriver::apply_entries(TimePoint now) {
   const std::size_t max_count =
       components_.consensus.is_caught_up ? SIZE_MAX : max_replayed_entries_per_call;
   for (std::size_t count = 0; count < max_count && !unapplied_entries_.empty(); ++count) {
-    apply_entry(unapplied_entries_.front(), now);
+    // An entry that throws does so on every controller, and at every replay.
+    components_.computation_failures.run_step("log", components_.clock.get_monotonic(now), [&] {
+      apply_entry(unapplied_entries_.front(), now);
+    });
     unapplied_entries_.pop_front();
   }
   components_.trip_recorder.acknowledge_committed();

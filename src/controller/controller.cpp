@@ -21,7 +21,8 @@ Controller::Controller(ControllerSetup setup, raft::StoredState stored, Duration
               setup.consensus.seed) {}
 
 void Controller::submit_request(OperatorRequest request, Duration monotonic) {
-  ras::submit_request(components_, std::move(request), monotonic);
+  run_step("requests", monotonic,
+           [&] { ras::submit_request(components_, std::move(request), monotonic); });
 }
 
 void Controller::handle_write_result(bool is_durable, Duration monotonic) {
@@ -33,8 +34,9 @@ void Controller::handle_computation_result(ComputationResult result, Duration mo
   components_.computation_failures.record_result(result, monotonic);
   switch (result.kind) {
     case ComputationKind::makeup:
-      return components_.makeup_planner.handle_result(result,
-                                                      components_.clock.get_time(monotonic));
+      return run_step("backup_shed", monotonic, [&] {
+        components_.makeup_planner.handle_result(result, components_.clock.get_time(monotonic));
+      });
     case ComputationKind::entry_review:
       alarms_.request_update();
       return components_.episode_alarms.handle_review(std::move(result.alarms));
@@ -46,8 +48,10 @@ void Controller::handle_computation_result(ComputationResult result, Duration mo
     case ComputationKind::snapshot_check:
       return components_.raft_node.handle_snapshot_check(result.is_snapshot_valid);
     default:
-      return components_.scheduler.handle_result(std::move(result),
-                                                 components_.clock.get_time(monotonic));
+      return run_step("schedule", monotonic, [&] {
+        components_.scheduler.handle_result(std::move(result),
+                                            components_.clock.get_time(monotonic));
+      });
   }
 }
 
@@ -71,9 +75,9 @@ ControllerOutput Controller::take_output(Duration monotonic) {
   }
   if (monotonic >= fast_tick_at_ && (is_slow_tick || is_busy())) {
     fast_tick_at_ = monotonic + ticks::fast - now.time_since_epoch() % ticks::fast;
-    run_fast_tick(now, output);
+    run_fast_tick(monotonic, output);
   } else if (monotonic >= report_tick_at_ && components_.tracker.is_urgent()) {
-    run_report_tick(monotonic);
+    run_step("reports", monotonic, [&] { run_report_tick(monotonic); });
   }
   if (!components_.outbox.proposals.empty() || !components_.outbox.peer_messages.empty()) {
     driver_.exchange_with_consensus(monotonic, output);
@@ -119,15 +123,18 @@ void Controller::run_report_tick(Duration monotonic) {
   }
 }
 
-void Controller::run_fast_tick(TimePoint now, ControllerOutput& output) {
+void Controller::run_fast_tick(Duration monotonic, ControllerOutput& output) {
+  const TimePoint now = components_.clock.get_time(monotonic);
   components_.is_tick_requested = false;
-  run_report_tick(components_.clock.get_monotonic(now));
-  components_.trip_recorder.advance(now);
-  components_.forwarder.advance(now);
-  components_.dispatcher.advance(now);
-  if (const auto pushed = components_.distributor.advance(now)) {
-    output.milestones.emplace_back(*pushed);
-  }
+  run_step("reports", monotonic, [&] { run_report_tick(components_.clock.get_monotonic(now)); });
+  run_step("records", monotonic, [&] { components_.trip_recorder.advance(now); });
+  run_step("requests", monotonic, [&] { components_.forwarder.advance(now); });
+  run_step("orders", monotonic, [&] { components_.dispatcher.advance(now); });
+  run_step("distribution", monotonic, [&] {
+    if (const auto pushed = components_.distributor.advance(now)) {
+      output.milestones.emplace_back(*pushed);
+    }
+  });
 }
 
 void Controller::run_slow_tick(Duration monotonic, ControllerOutput& output) {
@@ -135,8 +142,8 @@ void Controller::run_slow_tick(Duration monotonic, ControllerOutput& output) {
   if (time_requests_.try_acquire(now) || !components_.clock.is_confirmed()) {
     request_time(monotonic);
   }
-  components_.tracker.scan_log(components_.raft_node);
-  components_.registry.advance(now);
+  run_step("reports", monotonic, [&] { components_.tracker.scan_log(components_.raft_node); });
+  run_step("records", monotonic, [&] { components_.registry.advance(now); });
   components_.coverage.advance(monotonic - telemetry_complete_until_.value_or(monotonic), now);
   components_.account_exchange.advance(now);
   components_.endorser.advance(now);
@@ -144,7 +151,36 @@ void Controller::run_slow_tick(Duration monotonic, ControllerOutput& output) {
       (components_.controller_count > 1 && components_.scheduler.is_computation_stalled(now))) {
     components_.raft_node.resign_leadership();
   }
-  components_.telemetry.infer_open_branches(now);
+  run_step("telemetry", monotonic, [&] { components_.telemetry.infer_open_branches(now); });
+  run_step("requests", monotonic, [&] { submit_own_requests(monotonic); });
+  bool has_deviation_changed = false;
+  run_step("schedule", monotonic, [&] {
+    has_deviation_changed =
+        components_.consensus.is_caught_up && components_.table_monitor.advance(now);
+  });
+  run_step("schedule", monotonic,
+           [&] { components_.scheduler.advance(has_good_inputs(now), now); });
+  run_step("distribution", monotonic, [&] {
+    components_.field_monitor.advance(now);
+    components_.leases.advance(components_.scheduler.needs_early_activation(), now);
+    components_.scheduler.set_unheard_detectors(components_.field_monitor.list_unheard_detectors());
+  });
+  run_step("backup_shed", monotonic, [&] { components_.makeup_planner.advance(now); });
+  run_step("orders", monotonic, [&] {
+    components_.command_tracker.advance(components_.makeup_planner.has_pending_order(now), now);
+  });
+  run_step("records", monotonic, [&] { components_.reconciler.advance(now); });
+  run_step("records", monotonic, [&] { components_.trace_recorder.advance(now); });
+  run_step("alarms", monotonic, [&] { alarms_.advance(has_deviation_changed, monotonic); });
+  if (!was_armed_ && components_.is_armed(now)) {
+    was_armed_ = true;
+    output.milestones.emplace_back(BecameArmed{});
+  }
+  views_.measure_telemetry_rate(monotonic);
+}
+
+void Controller::submit_own_requests(Duration monotonic) {
+  const TimePoint now = components_.clock.get_time(monotonic);
   // Each expects the current revision of the settings, so they take turns.
   std::optional<OperatorRequest> recovery = components_.model_recovery.take_request(now);
   if (!recovery && !components_.model_recovery.is_commit_pending(now)) {
@@ -161,27 +197,13 @@ void Controller::run_slow_tick(Duration monotonic, ControllerOutput& output) {
   if (auto request = components_.upgrade.advance(monotonic)) {
     submit_request(std::move(*request), monotonic);
   }
-  const bool has_deviation_changed =
-      components_.consensus.is_caught_up && components_.table_monitor.advance(now);
-  components_.scheduler.advance(components_.coverage.is_sufficient() &&
-                                    components_.clock.is_confirmed() &&
-                                    !components_.model_recovery.is_commit_pending(now) &&
-                                    !components_.exemption_recovery.is_commit_pending(now) &&
-                                    !components_.upgrade.is_first_level_pending(),
-                                now);
-  components_.field_monitor.advance(now);
-  components_.leases.advance(components_.scheduler.needs_early_activation(), now);
-  components_.scheduler.set_unheard_detectors(components_.field_monitor.list_unheard_detectors());
-  components_.makeup_planner.advance(now);
-  components_.command_tracker.advance(components_.makeup_planner.has_pending_order(now), now);
-  components_.reconciler.advance(now);
-  components_.trace_recorder.advance(now);
-  alarms_.advance(has_deviation_changed, monotonic);
-  if (!was_armed_ && components_.is_armed(now)) {
-    was_armed_ = true;
-    output.milestones.emplace_back(BecameArmed{});
-  }
-  views_.measure_telemetry_rate(monotonic);
+}
+
+bool Controller::has_good_inputs(TimePoint now) const {
+  return components_.coverage.is_sufficient() && components_.clock.is_confirmed() &&
+         !components_.model_recovery.is_commit_pending(now) &&
+         !components_.exemption_recovery.is_commit_pending(now) &&
+         !components_.upgrade.is_first_level_pending();
 }
 
 void Controller::request_time(Duration monotonic) {

@@ -22,14 +22,14 @@ class Controller {
 
   /// Takes an authenticated message, Telemetry included. plane is 0 for A and 1 for B.
   void handle_message(const ReceivedMessage& received, std::size_t plane, Duration monotonic) {
-    router_.handle_message(received, plane, monotonic);
+    run_step("message", monotonic, [&] { router_.handle_message(received, plane, monotonic); });
   }
   /// The same for the samples of one Telemetry datagram.
   void handle_samples(NodeId sender, std::span<const PointSample> samples, Duration monotonic) {
-    router_.handle_samples(sender, samples, monotonic);
+    run_step("telemetry", monotonic, [&] { router_.handle_samples(sender, samples, monotonic); });
   }
   void handle_ems_report(const EmsReport& report, Duration monotonic) {
-    router_.handle_ems_report(report, monotonic);
+    run_step("telemetry", monotonic, [&] { router_.handle_ems_report(report, monotonic); });
   }
   /// For a caller that queues telemetry: it has passed on all that reached it before this time.
   void set_telemetry_complete_until(Duration monotonic) { telemetry_complete_until_ = monotonic; }
@@ -79,10 +79,16 @@ class Controller {
   }
 
  private:
+  void run_step(std::string_view name, Duration monotonic, const auto& step) {
+    components_.computation_failures.run_step(name, monotonic, step);
+  }
   bool is_busy() const;
   void run_report_tick(Duration monotonic);
-  void run_fast_tick(TimePoint now, ControllerOutput& output);
+  void run_fast_tick(Duration monotonic, ControllerOutput& output);
   void run_slow_tick(Duration monotonic, ControllerOutput& output);
+  void submit_own_requests(Duration monotonic);
+  /// Whether a table may be computed.
+  bool has_good_inputs(TimePoint now) const;
   void request_time(Duration monotonic);
 
   ControllerComponents components_;

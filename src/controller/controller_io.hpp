@@ -29,6 +29,9 @@ struct ControllerSetup {
   bool may_provisioning_change = false;
   /// Whether the stored data has been used with other loads or ratings than those of model.
   bool has_first_model_changed = false;
+  /// Whether an exception in a step of the main thread raises an alarm, and ends only that step.
+  /// The daemon sets it. Tests and the simulator do not, so that such an error fails them.
+  bool catches_step_errors = false;
 };
 
 /// A version is durable in this controller's log. It may yet fail to commit.

@@ -75,10 +75,12 @@ std::shared_ptr<const ControllerView> ViewBuilder::take_view(Duration monotonic)
       field_views_.try_acquire(now) || status.is_field_unknown ||
       view_.field->breaker_failures != components_.field_monitor.get_health().breaker_failures;
   if (has_state_changed || is_field_due || previous_events != view_.tracked_events) {
-    publish_openings(components_.context,
-                     components_.estimator.openings.list_openings(
-                         now, components_.tracker.list_uncommitted_trips()),
-                     now, view_);
+    std::vector<Opening> openings = view_.openings ? *view_.openings : std::vector<Opening>{};
+    components_.computation_failures.run_step("openings", monotonic, [&] {
+      openings = components_.estimator.openings.list_openings(
+          now, components_.tracker.list_uncommitted_trips());
+    });
+    publish_openings(components_.context, std::move(openings), now, view_);
     view_.tripped_units = components_.estimator.openings.list_tripped_units();
     view_.unproven_openings = components_.opening_reports.list_unproven_openings(
         components_.state.get_ledger(), *view_.shed_feeders);

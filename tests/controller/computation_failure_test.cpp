@@ -50,5 +50,18 @@ TEST_F(ComputationFailure, LocalDefaultIsComputedAgain) {
   run_until([&] { return get_history().default_table->settings_revision == 1; });
 }
 
+TEST_F(ComputationFailure, StepOfTheMainThreadIsAlarmedAndCommitsGoOn) {
+  catches_step_errors = true;
+  for (std::uint32_t index = 0; index < controller_count; ++index) {
+    start_controller(index);
+  }
+  run_until_armed();
+  on_signing = [] { throw std::out_of_range("map::at"); };
+  run_for(3s);
+  EXPECT_TRUE(has_alarm(get_leader(), alarm_names::computation_failed));
+  EXPECT_EQ(execute(get_follower(), ChangeSettings{0, make_default_settings(model)}).status,
+            CommandStatus::committed);
+}
+
 }  // namespace
 }  // namespace ras

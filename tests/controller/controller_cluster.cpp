@@ -47,10 +47,11 @@ void ControllerCluster::start_controller(std::uint32_t index, Duration clock_err
       .model = second_model ? second_model : get_test_model(),
       .initial_settings = make_default_settings(model),
       .provisioned_default = provisioned_default,
-      .sign_fragments = [](std::span<TableFragment> /*fragments*/) {},
+      .sign_fragments = [this](std::span<TableFragment> /*fragments*/) { on_signing(); },
       .sign_statement = [](std::uint8_t /*epoch*/, ByteView /*statement*/) { return Signature{}; },
       .retention = retention,
-      .has_first_model_changed = second_model != nullptr};
+      .has_first_model_changed = second_model != nullptr,
+      .catches_step_errors = catches_step_errors};
   Node& node = nodes.at(index);
   node.record = {};
   node.controller = std::make_unique<Controller>(std::move(setup), node.disk, monotonic_,

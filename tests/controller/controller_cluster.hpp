@@ -116,6 +116,9 @@ class ControllerCluster : public testing::Test {
   bool do_detectors_acknowledge = false;
   std::size_t snapshot_threshold_entries = 10'000;
   RetentionLimits retention;
+  bool catches_step_errors = false;
+  /// Called whenever a controller signs a table.
+  std::function<void()> on_signing = [] {};
   TablePointer provisioned_default = get_test_default_table();
   /// If set, the controllers start with it, as after a second provisioning.
   std::shared_ptr<const GridModel> second_model;

@@ -57,7 +57,8 @@ ControllerSetup load_controller_setup(const ControllerConfig& config) {
           std::filesystem::exists(deployed_path)
               ? std::make_shared<const DeployedModel>(load_deployed_model(deployed_path))
               : nullptr,
-      .may_provisioning_change = true};
+      .may_provisioning_change = true,
+      .catches_step_errors = true};
   setup.has_first_model_changed = bind_data_to_first_model(config, *model);
   return setup;
 }

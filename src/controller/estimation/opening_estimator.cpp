@@ -81,7 +81,9 @@ CommandedShed OpeningEstimator::collect_standing_commands(
         (entry != ledger.end() && trip.commanded_at <= entry->second.closed_at)) {
       return;
     }
-    FeederCommand& command = standing.commands[trip.actuator.get_feeder()];
+    FeederCommand& command =
+        standing.commands.try_emplace(trip.actuator.get_feeder(), make_confirmed_command(trip))
+            .first->second;
     if (trip.commanded_at >
         (command.confirmation ? command.expires_at : command.issued_at - timing::event_life)) {
       command = make_confirmed_command(trip);

@@ -198,6 +198,10 @@ std::vector<EventPointer> History::find_episode(const EventId& event) const {
       break;
     }
   }
+  // During a revision, the event that names the episode can already follow its members.
+  if (episode.empty()) {
+    episode.push_back(member);
+  }
   std::ranges::reverse(episode);
   return episode;
 }

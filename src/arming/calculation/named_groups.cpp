@@ -27,6 +27,8 @@ constexpr double feeder_drift_share = 2.0 / 3;
 constexpr double max_margin_drifts = 10;
 /// Of a limit. Each attempt leaves more room for the effect of rounding up to whole feeders.
 constexpr std::array target_gaps = {0.005, 0.02, 0.05};
+/// A larger group is alarmed if any of its subsets exceeds the storm budget.
+constexpr std::size_t max_permuted_count = 5;
 
 /// One group's outages, on the state that the table is for.
 class GroupStudy {
@@ -254,6 +256,38 @@ bool try_charge_relief(std::span<const ContingencyId> members, std::uint32_t amo
   return true;
 }
 
+bool withholds_relief(const ArmingTable& table, std::span<const ContingencyId> events) {
+  return !list_withheld_feeders(table, events).empty() || has_withheld_units(table.common, events);
+}
+
+/// Whether every order of the members, which are ascending, gets the whole entry.
+bool is_relieved_in_any_order(const ArmingTable& table, std::vector<ContingencyId> members) {
+  bool fits_always = true;
+  std::vector<ContingencyId> subset;
+  for (unsigned mask = 1; fits_always && mask < 1U << members.size(); ++mask) {
+    subset.clear();
+    for (std::size_t index = 0; index < members.size(); ++index) {
+      if ((mask >> index & 1) != 0) {
+        subset.push_back(members[index]);
+      }
+    }
+    // A unit's own report counts only if it precedes the line that trips it.
+    for (int direction = 0; direction < 2; ++direction) {
+      std::ranges::reverse(subset);
+      fits_always &= extend_entry(table.common, {}, subset).relieved_count == subset.size();
+    }
+  }
+  if (fits_always || members.size() > max_permuted_count) {
+    return fits_always;
+  }
+  bool is_relieved = true;
+  for (bool has_order = true; has_order && is_relieved;
+       has_order = std::ranges::next_permutation(members).found) {
+    is_relieved = !withholds_relief(table, members);
+  }
+  return is_relieved;
+}
+
 }  // namespace
 
 void secure_named_groups(const GridModel& model, const Settings& settings,
@@ -297,9 +331,7 @@ void secure_named_groups(const GridModel& model, const Settings& settings,
     entry = GroupStudy(model, settings, details, limits_mw, members,
                        get_unit_entry(computed.table.common, members))
                 .describe_entry(get_entry(computed.table, members));
-    // What the storm budget withholds depends on the order of the events.
-    if (entry.is_secure() && (!list_withheld_feeders(computed.table, members).empty() ||
-                              has_withheld_units(computed.table.common, members))) {
+    if (entry.is_secure() && !is_relieved_in_any_order(computed.table, members)) {
       entry.insecurity = Insecurity::frequency;
     }
   });

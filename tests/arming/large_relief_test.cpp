@@ -76,6 +76,34 @@ TEST_F(LargeRelief, IsAlarmedAndNotArmedUntilItIsAllowed) {
   EXPECT_TRUE(explain_entry(model, allowed, Contingencies{0}).is_secure);
 }
 
+TEST_F(LargeRelief, IncludesTheLoadThatMakesUpForAUnit) {
+  build_grid(0, 10);
+  model.generators[0].output_mw = model.generators[0].capacity_mw = 1200;
+  model.generators[1].output_mw = system_load_mw - 1200;
+  model.generators[1].capacity_mw = 1.2 * system_load_mw;
+  model.generators[1].inertia_mw_s = 5 * system_load_mw;
+  std::ranges::for_each(model.branches, [](Branch& item) { item.emergency_rating_mw = 1190; });
+  model.trippable_units = {{UnitId{0}}};
+  model.max_generation_trip_mw = 3000;
+  model.feeders.clear();
+  for (BusIndex bus = 2; bus < 42; ++bus) {
+    model.buses.push_back({SubstationId(model.substations.size())});
+    model.substations.push_back({fmt::format("town {}", bus), 0});
+    model.branches.push_back({1, bus, 0.02, 0, 1000});
+    model.feeders.insert(model.feeders.end(), 10, {"feeder", bus, system_load_mw / 400, false, 0});
+  }
+  settings = make_default_settings(model);
+  snapshot = make_nominal_snapshot(model);
+  allow_large_relief();
+  const UnitCandidates candidates = search_unit_candidates(model, snapshot, settings, {});
+  EXPECT_GT(get_entry_mw(compute({.unit_candidates = &candidates}), {0}), 0.05 * system_load_mw);
+
+  settings.large_relief_contingencies.clear();
+  const ComputedTable blocked = compute({.unit_candidates = &candidates});
+  EXPECT_THAT(list_entry(blocked, {0}), IsEmpty());
+  EXPECT_TRUE(is_alarmed(blocked.details, Contingencies{0}));
+}
+
 TEST_F(LargeRelief, IsArmedIfOnlyOneOfTheTwoBoundsIsExceeded) {
   build_grid(0.06, 5);
   const ComputedTable small = compute();

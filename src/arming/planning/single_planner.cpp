@@ -119,7 +119,8 @@ void SinglePlanner::plan_single(ContingencyId id) {
 double SinglePlanner::compute_relief_bound_mw(ContingencyId id) const {
   const OutageModel& outages = table_.get_outages();
   return limits_.relief_bound.compute_max_mw(
-      {&id, 1}, Outage(outages, {id}, false).compute_max_overload_mw(outages.make_zero_vector()));
+      {&id, 1}, Outage(outages, {id}, UnitIndices{}, false)
+                    .compute_max_overload_mw(outages.make_zero_vector()));
 }
 
 // The unbounded entry comes first, so that the engineer sees what allowing it would arm.

@@ -55,6 +55,7 @@ class SinglePlanner {
   Shed make_initial_shed(ContingencyId id) const;
   /// The deficit that a line's own entry may leave.
   double get_single_headroom_mw() const;
+  /// For the overload with no shed and no unit. It also bounds the load that makes up for units.
   double compute_relief_bound_mw(ContingencyId id) const;
 
  private:

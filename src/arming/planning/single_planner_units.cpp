@@ -76,7 +76,10 @@ std::optional<SingleEntry> SinglePlanner::compute_unit_entry(ContingencyId id) {
   for (int attempt = 0; attempt < max_silent_attempt_count; ++attempt) {
     SingleEntry entry = compute_bounded_entry(id);
     const double load_mw = order.compute_load_mw(entry.shed.members);
-    if (load_mw < deficit_mw - ShedPlan::max_shortfall_mw || load_mw > goals_[id].max_shed_mw) {
+    if (load_mw < deficit_mw - ShedPlan::max_shortfall_mw || load_mw > goals_[id].max_shed_mw ||
+        (load_mw > limits_.relief_bound.get_min_mw() &&
+         load_mw - order.compute_load_mw(goals_[id].credited_ranks) >
+             compute_relief_bound_mw(id))) {
       break;
     }
     const double excess_mw = compute_silent_excess_mw(id, entry);

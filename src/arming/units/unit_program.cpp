@@ -80,7 +80,7 @@ UnitProgram::UnitProgram(const OutageModel& outages, const ShedOrder& order,
   const auto get_max_output_mw = [](const AvailableUnit& unit) { return unit.max_output_kw / 1e3; };
   rows_ = {{-ones, map_units(get_allowance_mw)},
            {ones, -losses_mw, -problem_.headroom_mw - initial_mw},
-           {-ones, losses_mw, initial_mw - problem_.max_relief_mw},
+           {-ones, 0 * losses_mw, -problem_.max_relief_mw},
            {-ones, 0 * losses_mw, initial_mw - limits.caps_mw[id]},
            {0 * ones, -map_units(get_max_output_mw), problem_.max_output_kw / -1e3},
            {0 * ones, -outputs_mw_, -trips_.get_limits().max_single_mw}};

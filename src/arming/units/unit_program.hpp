@@ -21,7 +21,7 @@ struct UnitProblem {
   /// What the entry sheds whatever its units.
   Shed initial_shed;
   FlowVector targets;
-  /// The deficit that the entry may leave, and the bound on its load beyond the deficit.
+  /// The deficit that the entry may leave, and the bound on the load that it adds.
   double headroom_mw = 0;
   double max_relief_mw = 0;
   /// Bounds the sum of AvailableUnit::max_output_kw. It is at most the cap.

@@ -4,6 +4,8 @@
 
 #include "arming/optimization/harmful_feeders.hpp"
 
+#include <cmath>
+
 #include "base/sort_unique.hpp"
 
 namespace ras {
@@ -52,25 +54,26 @@ class HarmFilter {
     Section section;
     Eigen::ArrayXf flows = flows_(watched_rows_);
     const Eigen::ArrayXf bounds = bounds_(watched_rows_);
-    Eigen::ArrayXf trial(flows.size());
+    Eigen::ArrayXf effects(flows.size());
     for (auto begin = feeders.begin(); begin != feeders.end() && section.load_mw < min_load_mw;) {
-      double load_mw = 0;
-      auto end = begin;
-      for (; end != feeders.end() && end->bus == begin->bus; ++end) {
-        load_mw += end->load_mw;
-      }
+      const BusIndex bus = begin->bus;
+      float max_load_mw = HUGE_VALF;
       for (Eigen::Index index = 0; index < flows.size(); ++index) {
-        trial[index] = flows[index] + float(load_mw) * watched_effects_[index][begin->bus];
+        const float effect = effects[index] = watched_effects_[index][bus];
+        const float room = bounds[index] - std::copysign(1.0F, effect) * flows[index];
+        max_load_mw = effect == 0 ? max_load_mw : std::min(max_load_mw, room / std::abs(effect));
       }
-      if ((trial.abs() > bounds).any()) {
-        section.deferred.insert(section.deferred.end(), begin, end);
-      } else {
-        flows.swap(trial);
-        section.accepted.insert(section.accepted.end(), begin, end);
-        section.injections.push_back({begin->bus, load_mw});
+      double load_mw = 0;
+      for (; begin != feeders.end() && begin->bus == bus; ++begin) {
+        const bool is_harmless = load_mw + begin->load_mw <= max_load_mw;
+        (is_harmless ? section.accepted : section.deferred).push_back(*begin);
+        load_mw += is_harmless ? begin->load_mw : 0;
+      }
+      if (load_mw > 0) {
+        flows += float(load_mw) * effects;
+        section.injections.push_back({bus, load_mw});
         section.load_mw += load_mw;
       }
-      begin = end;
     }
     return section;
   }

@@ -131,6 +131,7 @@ class ShedProblem {
         closing_groups_.push_back(group);
       }
     }
+    std::ranges::stable_partition(spares, [&](const Candidate& item) { return is_harmless(item); });
     for (const Candidate& spare : spares) {
       if (!is_gap_closed() && !taken_.contains(spare.rank)) {
         add_feeder(find_closing_feeder().value_or(spare));
@@ -287,6 +288,14 @@ class ShedProblem {
   bool is_gap_closed() const {
     return std::ranges::all_of(
         rows_, [](const Row& row) { return row.requirement_mw <= rounding_tolerance_mw; });
+  }
+
+  /// False if the feeder would take a branch that it loads above its target.
+  bool is_harmless(const Candidate& candidate) const {
+    return std::ranges::all_of(rows_, [&](const Row& row) {
+      const double relief_mw = row.relief[candidate.group] * order_.feeders[candidate.rank].load_mw;
+      return relief_mw >= std::min(0.0, row.requirement_mw) - rounding_tolerance_mw;
+    });
   }
 
   bool closes_gap(Eigen::Index group, double load_mw) const {

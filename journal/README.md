@@ -25,6 +25,7 @@ The [manual](../README.md#documentation) describes the product of today.
 - [Named groups](named-groups.md)
 - [A proof for every triple](triple-proof.md)
 - [The storm budget](storm-budget.md)
+- [Surplus margins](surplus-margins.md)
 - [Headroom after a recent loss](recent-loss-headroom.md)
 - [Tables that no longer describe the grid](outdated-tables.md)
 - [A radial line is a loss of supply](radial-lines.md)

@@ -76,6 +76,14 @@ ReferenceTable::ReferenceTable(const json& table)
       overlaps_.push_back({term.at("contingencies").get<ContingencySet>(), term.at("weight")});
     }
   }
+  if (table.at("common").contains("surplus_margins")) {
+    const json& margins = table.at("common").at("surplus_margins");
+    surplus_margins_ = margins.at("by_size").get<std::vector<std::int64_t>>();
+    for (const json& term : margins.at("exceptions")) {
+      margin_exceptions_.push_back(
+          {term.at("contingencies").get<ContingencySet>(), term.at("weight")});
+    }
+  }
   const auto append_feeders = [&](FeederList& list, const json& items) {
     for (const json& item : items) {
       list.emplace_back(item.at("feeder"), item.at("threshold"));
@@ -201,9 +209,24 @@ bool ReferenceTable::has_unassured_set(const ContingencySet& prefix) const {
          });
 }
 
+std::int64_t ReferenceTable::compute_surplus_margin(const ContingencySet& prefix) const {
+  if (prefix.empty() || prefix.size() > surplus_margins_.size() ||
+      std::ssize(prefix) > assured_count_ || has_unassured_set(prefix) ||
+      std::ranges::adjacent_find(prefix) != prefix.end()) {
+    return 0;
+  }
+  std::int64_t margin = surplus_margins_[prefix.size() - 1];
+  for (const auto& [set, weight] : margin_exceptions_) {
+    margin = std::ranges::includes(prefix, set) ? std::min<std::int64_t>(margin, weight) : margin;
+  }
+  return margin;
+}
+
 bool ReferenceTable::is_assured(const std::vector<RuleEvent>& events) const {
   const RuleInputs inputs = split_events(events);
-  return std::ssize(events) <= assured_count_ && inputs.known_surplus == 0 &&
+  return std::ssize(events) <= assured_count_ &&
+         inputs.known_surplus <=
+             compute_surplus_margin(units_.drop_commanded_losses(inputs.members)) &&
          !inputs.has_late_member &&
          !units_.exceeds_cap({inputs.members.begin(), inputs.members.end()}) &&
          !has_unassured_set({inputs.members.begin(), inputs.members.end()});
@@ -276,7 +299,8 @@ std::pair<FeederSet, ContingencySet> ReferenceTable::evaluate_events(
       }
     } else if (!units_.exceeds_cap(all) &&
                ((known_surplus > 0 || has_late_member) && assured_count_ != INT64_MAX
-                    ? compute_surplus(all, max_depth, other_supply) + known_surplus <= budget_
+                    ? (!has_late_member && known_surplus <= compute_surplus_margin(all)) ||
+                          compute_surplus(all, max_depth, other_supply) + known_surplus <= budget_
                     : fits_budget(all, withheld_depth))) {
       relieved_count = std::ssize(members);
     }

@@ -117,6 +117,8 @@ class ReferenceTable {
   std::int64_t compute_surplus(const ContingencySet& prefix, std::int64_t min_depth,
                                std::int64_t other_supply = 0) const;
   bool has_unassured_set(const ContingencySet& prefix) const;
+  /// The known surplus that an assured prefix fits with; 0 for any other.
+  std::int64_t compute_surplus_margin(const ContingencySet& prefix) const;
   bool fits_budget(const ContingencySet& prefix, std::int64_t withheld_depth) const;
   /// What the members after the first relieved_count add to the balance.
   std::int64_t compute_later_supply(const std::vector<ContingencyId>& members,
@@ -136,6 +138,8 @@ class ReferenceTable {
   std::int64_t budget_ = 0;
   std::vector<Term> storm_terms_;
   std::vector<Term> overlaps_;
+  std::vector<std::int64_t> surplus_margins_;
+  std::vector<Term> margin_exceptions_;
   FeederList balance_feeders_;
   std::vector<Constraint> constraints_;
   std::vector<std::int64_t> feeder_kw_;

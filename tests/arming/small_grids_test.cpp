@@ -230,5 +230,61 @@ TEST_F(SmallGrid, TheLossOfAnExportRaisesTheFrequencyAndIsAlarmedBeyondTheLimit)
   }
 }
 
+TEST_F(SmallGrid, LossOfAnExportIsJudgedFromTheMeasuredFrequency) {
+  model.generators[0].output_mw = -50;
+  model.generators[1].output_mw = 1050;
+  model.generators[1].capacity_mw = 1500;
+  reset_state();
+  ASSERT_FALSE(is_alarmed(compute().details, Contingencies{0}));
+  snapshot.frequency_hz = 51.3;
+  const ComputedTable computed = compute();
+  EXPECT_TRUE(is_alarmed(computed.details, Contingencies{0}));
+  EXPECT_EQ(computed.details.contingencies[0].insecurity, Insecurity::frequency);
+  const EntryExplanation explanation = explain_entry(model, computed, Contingencies{0});
+  EXPECT_FALSE(explanation.is_secure);
+  EXPECT_GT(explanation.max_frequency_hz, 51.5);
+}
+
+TEST_F(SmallGrid, GroupIsVerifiedOnlyIfEveryOrderGetsItsRelief) {
+  std::size_t verified_count = 0;
+  for (double rating_mw = 130; rating_mw < 200; rating_mw += 2) {
+    model = {.zones = {{"zone"}},
+             .substations = {{"plant", 0}},
+             .buses = std::vector<Bus>(5),
+             .generators = {{0, 1600, 2400, 1, 9600}},
+             .feeders = {{"works", 0, 800, true}},
+             .detector_sites = {0}};
+    for (BusIndex bus = 1; bus <= 4; ++bus) {
+      model.contingencies.push_back({"circuit", ContingencyKind::line, 2 * (bus - 1), 0});
+      model.branches.insert(model.branches.end(), 2, {0, bus, 0.02, 0, bus < 4 ? rating_mw : 1000});
+      model.feeders.insert(model.feeders.end(), 40, {"small", bus, 5});
+    }
+    Contingencies ids = {0, 1, 2, 3};
+    model.groups = {{"corridor", ids}};
+    reset_state();
+    const ComputedTable computed = compute();
+    for (bool has_order = get_assurance(computed.details, ids) == Assurance::verified; has_order;
+         has_order = std::ranges::next_permutation(ids).found) {
+      ++verified_count;
+      ASSERT_THAT(list_withheld_feeders(computed.table, ids), testing::IsEmpty()) << rating_mw;
+    }
+  }
+  EXPECT_GT(verified_count, 0);
+}
+
+TEST_F(SmallGrid, PairTakesAsMuchOfTheFirstZonesBusAsItsLineAllows) {
+  model.feeders.assign(30, {"small", 1, 10});
+  model.feeders.insert(model.feeders.end(), 70, {"small", 2, 10});
+  model.branches[0].emergency_rating_mw = 380;
+  model.generators = {{.output_mw = 60, .capacity_mw = 60, .is_interconnector = true},
+                      {.output_mw = 60, .capacity_mw = 60, .is_interconnector = true},
+                      {0, 480, 1200, 1, 4800},
+                      {1, 400, 400, 0, 0}};
+  model.contingencies.push_back({"second import", ContingencyKind::interconnector, 1, 0});
+  reset_state();
+  const std::vector<FeederId> entry = list_entry(compute(), {0, 1});
+  EXPECT_THAT(entry, testing::AllOf(testing::Not(testing::IsEmpty()), Each(testing::Lt(30))));
+}
+
 }  // namespace
 }  // namespace ras

@@ -45,6 +45,7 @@ class Table:
         self.storm_terms = _index_terms(self.storm["terms"] if self.storm else ())
         self.overlaps = _index_terms(self.storm["overlaps"] if self.storm else ())
         self.unassured_sets = self.common.get("unassured_sets", ())
+        self.surplus_margins = self.common.get("surplus_margins", {"by_size": (), "exceptions": ()})
         self.alarmed_cases = {frozenset(case) for case in self.details["alarmed_cases"]}
         self.alarmed_groups = [
             set(group["contingencies"])
@@ -108,12 +109,24 @@ class Table:
     def _find_overlap(self, first, members):
         return max(_list_weights(self.overlaps[first], members), default=0)
 
-    def _fits_budget(self, prefix, withheld_depth=0):
+    def _is_assured(self, prefix: list[int]) -> bool:
         repeated = [index for index, count in Counter(prefix).items() if count > 1]
         has_gain = self._list_values(repeated, "loss") != self._list_values(repeated, "supply")
         has_export = len(prefix) > 1 and any(map(set(prefix).issuperset, self.unassured_sets))
-        is_assured = len(prefix) <= self.storm["assured_count"] and not has_gain and not has_export
-        return is_assured or self._compute_surplus(prefix, withheld_depth) <= self.storm["budget"]
+        return len(prefix) <= self.storm["assured_count"] and not has_gain and not has_export
+
+    def _compute_margin(self, prefix: list[int]) -> int:
+        by_size, members = self.surplus_margins["by_size"], set(prefix)
+        if not (0 < len(prefix) == len(members) <= len(by_size) and self._is_assured(prefix)):
+            return 0
+        exceptions = self.surplus_margins["exceptions"]
+        weights = [item["weight"] for item in exceptions if members >= set(item["contingencies"])]
+        return min([by_size[len(prefix) - 1], *weights])
+
+    def _fits_budget(self, prefix, withheld_depth=0):
+        if self._is_assured(prefix):
+            return True
+        return self._compute_surplus(prefix, withheld_depth) <= self.storm["budget"]
 
     def _count_later_supply(self, relieved, later):
         members = set(relieved)
@@ -150,7 +163,9 @@ class Table:
                 relieved = next(filter(self._fits_budget, prefixes))
             elif inputs.known_surplus or inputs.has_late_member:
                 surplus = self._compute_surplus(armed, max_depth, other_supply)
-                if surplus + inputs.known_surplus <= self.storm["budget"]:
+                has_margin = inputs.known_surplus <= self._compute_margin(armed)
+                is_within_budget = surplus + inputs.known_surplus <= self.storm["budget"]
+                if is_within_budget or (has_margin and not inputs.has_late_member):
                     relieved = armed
             elif self._fits_budget(armed, withheld_depth):
                 relieved = armed

@@ -96,6 +96,22 @@ TEST_F(BalanceSteps, AManualShedUsesTheBudgetAndLowersNoLevel) {
   EXPECT_EQ(compute_balance_mw({event}), 80);
 }
 
+TEST_F(BalanceSteps, AManualShedWithinTheMarginOfAnAssuredSetWithholdsNothing) {
+  table.common.contingencies[unit].relief = 100;
+  table.common.storm.margins = {.by_size = {40, 30, 30}};
+  const auto has_relief_after = [&](std::uint32_t manual_shed_kw, std::vector<EventRecord> events) {
+    events.front().manual_shed_kw = manual_shed_kw;
+    return has_relief(events);
+  };
+  const std::vector pair = {make_step(unit, 100), make_step(line, 50)};
+  EXPECT_TRUE(has_relief_after(30'000, pair));
+  EXPECT_FALSE(has_relief_after(31'000, pair));
+  EXPECT_FALSE(has_relief_after(1000, {pair[0], pair[0], pair[1]}));
+  table.common.storm.margins.exceptions = {{{unit, line}, 5}};
+  EXPECT_TRUE(has_relief_after(5000, pair));
+  EXPECT_FALSE(has_relief_after(6000, pair));
+}
+
 TEST_F(BalanceSteps, ALargerLossShedsMoreOnlyAsFarAsASecondSourceConfirmsIt) {
   const auto compute_shed_mw = [&](int power_mw, std::optional<std::int32_t> witness_kw) {
     EventRecord event = make_step(unit, power_mw);

@@ -15,8 +15,6 @@ namespace ras {
 namespace {
 
 constexpr double tolerance_mw = 1e-3;
-/// The search ends once this many sets of one size could not be reduced.
-constexpr std::size_t max_remaining_count = 1000;
 
 /// After this many reductions of one set, each asks for twice as much.
 constexpr int max_exact_round_count = 100;

@@ -7,6 +7,9 @@
 
 namespace ras {
 
+/// The search for one size ends once this many of its sets could not be reduced.
+inline constexpr std::size_t max_remaining_count = 1000;
+
 /// Reduces the singles or the pair terms of a set whose entry exceeds its limit by excess_mw.
 /// Returns false if it changes nothing.
 using ReduceEntry = std::function<bool(const ContingencySet& contingencies, double excess_mw)>;

@@ -16,7 +16,7 @@ constexpr double min_export_share = 0.01;
 double compute_slack_mw(const ComputedTable& computed, const ShedLimits& limits,
                         const ContingencySet& contingencies) {
   double slack_mw =
-      limits.surplus_mw + limits.compute_unit_allowance_mw(contingencies) -
+      computed.details.safe_surplus_mw + limits.compute_unit_allowance_mw(contingencies) -
       get_total_mw(computed.details,
                    get_entry(computed.table, {contingencies.begin(), contingencies.end()}));
   for (const ContingencyId id : contingencies) {

@@ -12,6 +12,7 @@
 #include "arming/planning/combinations.hpp"
 #include "arming/planning/single_planner.hpp"
 #include "arming/planning/storm_budget.hpp"
+#include "arming/planning/surplus_margins.hpp"
 #include "arming/reporting/generator_advice.hpp"
 #include "arming/reporting/table_export.hpp"
 #include "arming/reporting/table_report.hpp"
@@ -145,6 +146,12 @@ class TableCalculation {
     export_table(draft, options_.thread_count, computed);
     const double safe_surplus_mw = compute_safe_surplus_mw(model_, snapshot_);
     add_storm_budget(draft, limits_, safe_surplus_mw, options_.thread_count, computed.table.common);
+    ShedLimits present_limits = limits_;
+    present_limits.surplus_mw = safe_surplus_mw;
+    if (options_.format_level >= FormatLevel::level_2 && options_.includes_combinations) {
+      computed.table.common.storm.margins =
+          compute_surplus_margins(draft, present_limits, options_.thread_count);
+    }
     if (options_.uses_level_1_rule()) {
       add_signed_balance(model_, settings_, order, balance_, limits_, computed.table.common);
       assign_balance_loads(computed.table);

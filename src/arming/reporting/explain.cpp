@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "arming/analysis/entry_physics.hpp"
 #include "arming/analysis/export_losses.hpp"
 #include "arming/estimation/island_views.hpp"
@@ -34,7 +36,8 @@ std::string describe_constraint(const GridModel& model, const ConstraintDetails&
 }
 
 ExplainedZone explain_zone(const GridModel& model, const ComputedTable& computed,
-                           const ZoneSection& zone, std::span<const ContingencyId> contingencies) {
+                           const ZoneSection& zone, std::span<const ContingencyId> contingencies,
+                           const EntryExtent& extent) {
   // The first constraint that selects a feeder names it; single entries come first.
   std::vector<std::string> reasons(zone.feeders.size());
   const auto add_reason = [&](const std::vector<ArmedFeeder>& list, std::uint64_t level,
@@ -46,7 +49,6 @@ ExplainedZone explain_zone(const GridModel& model, const ComputedTable& computed
     }
   };
   const CommonSection& common = computed.table.common;
-  const EntryExtent extent = compute_entry_extent(common, contingencies);
   const auto relieved = contingencies.first(extent.relieved_count);
   for (const Constraint& constraint : zone.constraints) {
     const bool is_ac_corrected = std::ranges::any_of(constraint.terms, [&](const Term& term) {
@@ -109,7 +111,21 @@ EntrySecurity assess_main_island(const GridModel& model, const TableDetails& det
           min_frequency_hz,
           min_frequency_hz <= model.frequency.get_first_stage_hz(),
           model.frequency.nominal_hz + extremes.max_rise_hz,
-          extremes.max_rise_hz > get_max_rise_hz(model.frequency)};
+          extremes.max_rise_hz > get_max_rise_hz(model.frequency),
+          -deficit_mw - details.balance_headroom_mw};
+}
+
+/// The power flow starts at the nominal frequency. safe_surplus_mw reaches the limit from the
+/// measured one, and the rise is about in proportion to the surplus.
+void apply_safe_surplus(const FrequencyModel& frequency, double safe_surplus_mw,
+                        EntrySecurity& security) {
+  if (security.exceeds_frequency_limit || security.surplus_mw <= std::max(0.0, safe_surplus_mw)) {
+    return;
+  }
+  const double rise_hz = security.max_frequency_hz - frequency.nominal_hz;
+  security.max_frequency_hz = frequency.nominal_hz + get_max_rise_hz(frequency) +
+                              rise_hz * (1 - safe_surplus_mw / security.surplus_mw);
+  security.exceeds_frequency_limit = true;
 }
 
 /// No headroom is stored for another island, so its frequency alone shows a deficit.
@@ -145,33 +161,47 @@ EntrySecurity assess_entry(const GridModel& model, const TableDetails& details,
 }
 
 EntryExplanation explain_entry(const GridModel& model, const ComputedTable& computed,
-                               std::span<const ContingencyId> contingencies) {
-  const std::vector<FeederId> entry = get_entry(computed.table, contingencies);
-  const UnitSet units = get_unit_entry(computed.table.common, contingencies);
+                               std::span<const ContingencyId> contingencies,
+                               double manual_shed_mw) {
+  const CommonSection& common = computed.table.common;
+  const auto known_surplus = static_cast<std::uint64_t>(
+      common.unit_w == 0 ? 0 : std::ceil(1e6 * manual_shed_mw / common.unit_w));
+  const EntryExtent extent = compute_entry_extent(common, contingencies, known_surplus);
+  const std::vector<FeederId> entry = get_entry(computed.table, contingencies, extent);
+  UnitSet units;
+  select_units(common, contingencies, extent, units);
   EntryExplanation explanation{.load_mw = get_total_mw(computed.details, entry),
                                .assurance = get_assurance(computed.details, contingencies)};
   for (const ZoneSection& zone : computed.table.zones) {
-    if (ExplainedZone explained = explain_zone(model, computed, zone, contingencies);
+    if (ExplainedZone explained = explain_zone(model, computed, zone, contingencies, extent);
         !explained.feeders.empty()) {
       explanation.zones.push_back(std::move(explained));
     }
   }
-  const EntrySecurity security = assess_entry(model, computed.details, contingencies, entry, units);
+  EntrySecurity security = assess_entry(model, computed.details, contingencies, entry, units);
   // The table does not check every set with an export.
-  if (security.exceeds_frequency_limit && std::ranges::any_of(contingencies, [&](ContingencyId id) {
+  if (std::ranges::any_of(contingencies, [&](ContingencyId id) {
         return is_exporting(model, computed.details, id);
       })) {
-    explanation.assurance = Assurance::alarmed;
+    if (explanation.assurance == Assurance::alarmed || manual_shed_mw > 0) {
+      apply_safe_surplus(model.frequency, computed.details.safe_surplus_mw - manual_shed_mw,
+                         security);
+    }
+    explanation.assurance =
+        security.exceeds_frequency_limit ? Assurance::alarmed : explanation.assurance;
   }
   for (const UnitId unit : units) {
     explanation.units_mw[unit] = computed.details.generator_mw.at(get_generator_index(unit));
   }
-  explanation.has_withheld_units = has_withheld_units(computed.table.common, contingencies);
+  explanation.has_withheld_units = has_withheld_units(common, contingencies, extent);
   explanation.max_loading_percent = security.max_loading_percent;
   explanation.min_frequency_hz = security.min_frequency_hz;
   explanation.max_frequency_hz = security.max_frequency_hz;
   explanation.withheld_mw =
-      get_total_mw(computed.details, list_withheld_feeders(computed.table, contingencies));
+      get_total_mw(computed.details, list_withheld_feeders(computed.table, contingencies, extent));
+  if (known_surplus > 0 && (explanation.withheld_mw > 0 || explanation.has_withheld_units)) {
+    explanation.assurance = Assurance::alarmed;
+  }
   explanation.verified_by =
       get_vouching_model(computed.details, contingencies, explanation.assurance);
   if (model.ac) {

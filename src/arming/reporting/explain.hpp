@@ -29,6 +29,8 @@ struct EntrySecurity {
   bool reaches_underfrequency_stage = false;
   double max_frequency_hz = 0;
   bool exceeds_frequency_limit = false;
+  /// On the main island: the shed and the lost exports, less the lost supply.
+  double surplus_mw = 0;
 
   bool is_main_island_secure() const {
     return max_loading_percent <= 100 && deficit_mw == 0 && !reaches_underfrequency_stage &&
@@ -70,9 +72,10 @@ struct EntryExplanation {
 };
 
 /// The contingencies are in detection order, and must be in the model. Takes a few milliseconds at
-/// rated size.
+/// rated size. manual_shed_mw is what has been shed by hand since the table's snapshot.
 EntryExplanation explain_entry(const GridModel& model, const ComputedTable& computed,
-                               std::span<const ContingencyId> contingencies);
+                               std::span<const ContingencyId> contingencies,
+                               double manual_shed_mw = 0);
 
 /// A follower's check of the leader's table against its own. Returns a description of the
 /// largest difference between single entries if it is beyond what telemetry skew explains.

@@ -134,6 +134,10 @@ Json convert_common(const CommonSection& common) {
   if (common.storm != StormBudget{}) {
     document["storm"] = common.storm;
   }
+  if (common.storm.margins != SurplusMargins{}) {
+    document["surplus_margins"] = {{"by_size", common.storm.margins.by_size},
+                                   {"exceptions", common.storm.margins.exceptions}};
+  }
   if (!common.units.empty()) {
     document["units"] = common.units;
     document["max_generation_trip_kw"] = common.max_generation_trip_kw;
@@ -250,6 +254,9 @@ CommonSection parse_common(const Json& common, std::uint32_t zone_count) {
   section.unit_w = common.value("unit_w", 0U);
   for (const Json& set : common.value("unassured_sets", Json::array())) {
     section.storm.unassured_sets.push_back({set.get<ContingencySet>()});
+  }
+  if (const auto margins = common.find("surplus_margins"); margins != common.end()) {
+    section.storm.margins = {margins->at("by_size"), margins->at("exceptions")};
   }
   return section;
 }

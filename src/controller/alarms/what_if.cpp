@@ -2,12 +2,13 @@
 
 #include "controller/alarms/protection_state.hpp"
 #include "controller/state/feeder_set.hpp"
-#include "scheme/table/entry.hpp"
+#include "scheme/protocol/timing.hpp"
 
 namespace ras {
 
 WhatIf evaluate_what_if(const GridModel& model, const ComputedTable& computed,
-                        const FieldHealth* field, std::span<const ContingencyId> contingencies) {
+                        const FieldHealth* field, std::span<const ContingencyId> contingencies,
+                        double manual_shed_mw) {
   WhatIf result;
   std::vector<ContingencyId> losses;
   std::vector<ContingencyId> detected_losses;
@@ -30,9 +31,14 @@ WhatIf evaluate_what_if(const GridModel& model, const ComputedTable& computed,
     }
   }
   const ComputedTable& effective = disarmed ? *disarmed : computed;
-  EntryExplanation& explanation = result.explanation = explain_entry(model, effective, losses);
+  EntryExplanation& explanation = result.explanation =
+      explain_entry(model, effective, losses, manual_shed_mw);
 
-  const std::vector<FeederId> entry = get_entry(effective.table, losses);
+  std::vector<FeederId> entry;
+  for (const ExplainedZone& zone : explanation.zones) {
+    std::ranges::transform(zone.feeders, std::back_inserter(entry), &ExplainedFeeder::feeder);
+  }
+  std::ranges::sort(entry);
   UnitSet units = list_unit_ids(explanation.units_mw);
   if (field != nullptr) {
     result.unreachable_units = list_unreachable_units(model, *field, detected_losses, units);
@@ -57,6 +63,21 @@ WhatIf evaluate_what_if(const GridModel& model, const ComputedTable& computed,
     explanation.verified_by = get_vouching_model(computed.details, losses, Assurance::alarmed);
   }
   return result;
+}
+
+double sum_manual_sheds_mw(const History& history, const TableId& table) {
+  if (table.version == default_version) {
+    return 0;
+  }
+  double load_mw = 0;
+  for (const auto& action : history.actions) {
+    if (const std::optional<FieldCommand>& command = action->field_command;
+        command && command->kind == FieldCommandKind::manual_shed &&
+        command->decided_at >= table.snapshot_time - timing::round_trip) {
+      load_mw += action->result.load_mw;
+    }
+  }
+  return load_mw;
 }
 
 }  // namespace ras

@@ -19,7 +19,12 @@ struct WhatIf {
 
 /// The contingencies are in detection order. field is null for a past table: every node then counts
 /// as healthy, and every element as in service, since it can have returned and been lost.
+/// manual_shed_mw is from sum_manual_sheds_mw.
 WhatIf evaluate_what_if(const GridModel& model, const ComputedTable& computed,
-                        const FieldHealth* field, std::span<const ContingencyId> contingencies);
+                        const FieldHealth* field, std::span<const ContingencyId> contingencies,
+                        double manual_shed_mw = 0);
+
+/// The manual sheds that the table's snapshot lacks, and that its events will therefore state.
+double sum_manual_sheds_mw(const History& history, const TableId& table);
 
 }  // namespace ras

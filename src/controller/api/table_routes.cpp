@@ -359,9 +359,10 @@ Reply get_entry_explanation(Context& context, const Request& request) {
                     "version {} has expired, so its entries are not what would be shed",
                     id.version);
   }
+  const bool is_past = is_replaced(request, id);
   const WhatIf what_if = evaluate_what_if(
-      *table->grid, table->get_computed(),
-      is_replaced(request, id) ? nullptr : request.view->field.get(), contingencies);
+      *table->grid, table->get_computed(), is_past ? nullptr : request.view->field.get(),
+      contingencies, is_past ? 0 : sum_manual_sheds_mw(request.get_history(), id));
   const EntryExplanation& explanation = what_if.explanation;
   Json document = convert_explanation_to_json(explanation);
   document.update(

@@ -140,6 +140,17 @@ struct Term {
   auto operator<=>(const Term&) const = default;
 };
 
+/// The known surplus that the entry of an assured set of distinct contingencies leaves room for, in
+/// balance units. Empty below format level 2.
+struct SurplusMargins {
+  /// For sets of one, two and three, in descending order.
+  std::array<std::uint32_t, ContingencySet::max_size> by_size{};
+  /// In ascending order. The margin of a set that contains one is at most its weight.
+  std::vector<Term> exceptions;
+
+  bool operator==(const SurplusMargins&) const = default;
+};
+
 /// Bounds the load that any number of events shed beyond their lost supply, in balance units.
 struct StormBudget {
   /// Up to this many events are within the budget by construction. The default applies no budget.
@@ -156,6 +167,7 @@ struct StormBudget {
   std::vector<Term> unassured_sets;
   /// On a field node, it can stand in place of terms and overlaps, which are then empty.
   std::shared_ptr<const PackedStormTerms> packed_terms;
+  SurplusMargins margins;
 
   bool operator==(const StormBudget&) const = default;
 };

@@ -412,6 +412,30 @@ bool is_assured(const CommonSection& common, std::span<const ContingencyId> even
          });
 }
 
+/// The known surplus that an assured set still fits the budget with.
+std::uint32_t find_surplus_margin(const CommonSection& common,
+                                  std::span<const ContingencyId> events) {
+  ContingencySet members;
+  for (const ContingencyId id : events) {
+    if (get_contingency_state(common, id) == ContingencyState::armed &&
+        (common.units.empty() || !is_commanded_loss(common, events, events.size(), id))) {
+      if (members.size() == ContingencySet::max_size || std::ranges::count(members, id) > 0) {
+        return 0;
+      }
+      members.insert(id);
+    }
+  }
+  const SurplusMargins& margins = common.storm.margins;
+  std::uint32_t margin = members.size() == 0 ? 0 : margins.by_size.at(members.size() - 1);
+  for (const Term& exception : margins.exceptions) {
+    if (exception.weight < margin &&
+        exception.contingencies.is_subset_of({members.begin(), members.end()})) {
+      margin = exception.weight;
+    }
+  }
+  return margin;
+}
+
 bool is_regular(const PrefixBalance& balance) {
   return balance.surplus == 0 && !balance.has_late_member;
 }
@@ -431,7 +455,10 @@ bool fits_budget(const CommonSection& common, std::span<const ContingencyId> pre
   if (!common.units.empty() && ActiveSet(common, prefix, false).exceeds_generation_cap()) {
     return false;
   }
-  return (is_regular(balance) ? is_assured(common, prefix) : common.storm == StormBudget{}) ||
+  const bool has_margin =
+      !balance.has_late_member &&
+      (balance.surplus == 0 || balance.surplus <= find_surplus_margin(common, prefix));
+  return (has_margin ? is_assured(common, prefix) : common.storm == StormBudget{}) ||
          bound_surplus(common, prefix, extent, balance) <= common.storm.budget;
 }
 
@@ -487,13 +514,15 @@ bool is_near_budget(const CommonSection& common, std::span<const ContingencyId> 
 }
 
 EntryExtent compute_entry_extent(const CommonSection& common,
-                                 std::span<const ContingencyId> contingencies) {
+                                 std::span<const ContingencyId> contingencies,
+                                 std::uint64_t known_surplus) {
+  const PrefixBalance balance{.surplus = known_surplus};
   EntryExtent extent;
   for (std::size_t count = 1; common.uses_running_maximum && count < contingencies.size();
        ++count) {
-    extent = extend_entry(common, extent, contingencies.first(count));
+    extent = extend_entry(common, extent, contingencies.first(count), balance);
   }
-  return extend_entry(common, extent, contingencies);
+  return extend_entry(common, extent, contingencies, balance);
 }
 
 std::size_t count_relieved_events(const CommonSection& common,
@@ -532,7 +561,12 @@ void select_test_feeders(const CommonSection& common, const ZoneSection& zone,
 
 std::vector<FeederId> get_entry(const ArmingTable& table,
                                 std::span<const ContingencyId> contingencies) {
-  const EntryExtent extent = compute_entry_extent(table.common, contingencies);
+  return get_entry(table, contingencies, compute_entry_extent(table.common, contingencies));
+}
+
+std::vector<FeederId> get_entry(const ArmingTable& table,
+                                std::span<const ContingencyId> contingencies,
+                                const EntryExtent& extent) {
   return ActiveSet(table.common, contingencies.first(extent.relieved_count), false)
       .collect_entry(table.zones, extent.balance_level);
 }
@@ -560,8 +594,13 @@ void select_test_units(const CommonSection& common, ContingencyId contingency, U
 }
 
 bool has_withheld_units(const CommonSection& common, std::span<const ContingencyId> contingencies) {
+  return has_withheld_units(common, contingencies, compute_entry_extent(common, contingencies));
+}
+
+bool has_withheld_units(const CommonSection& common, std::span<const ContingencyId> contingencies,
+                        const EntryExtent& extent) {
   return ActiveSet(common, contingencies, false).collect_units() !=
-         get_unit_entry(common, contingencies);
+         ActiveSet(common, contingencies.first(extent.relieved_count), false).collect_units();
 }
 
 std::vector<FeederId> list_withheld_feeders(const ArmingTable& table,

@@ -44,8 +44,10 @@ struct PrefixBalance {
 /// only if common.uses_running_maximum.
 EntryExtent extend_entry(const CommonSection& common, EntryExtent extent,
                          std::span<const ContingencyId> prefix, const PrefixBalance& balance = {});
+/// known_surplus is PrefixBalance::surplus for every prefix.
 EntryExtent compute_entry_extent(const CommonSection& common,
-                                 std::span<const ContingencyId> contingencies);
+                                 std::span<const ContingencyId> contingencies,
+                                 std::uint64_t known_surplus = 0);
 /// The storm budget's upper bound on the load of the entry in all zones, in balance units.
 std::int64_t bound_entry_load(const CommonSection& common, std::span<const ContingencyId> prefix,
                               const EntryExtent& extent);
@@ -84,6 +86,9 @@ void select_test_feeders(const CommonSection& common, const ZoneSection& zone,
 /// The whole entry, in ascending order.
 std::vector<FeederId> get_entry(const ArmingTable& table,
                                 std::span<const ContingencyId> contingencies);
+std::vector<FeederId> get_entry(const ArmingTable& table,
+                                std::span<const ContingencyId> contingencies,
+                                const EntryExtent& extent);
 std::vector<FeederId> get_test_entry(const ArmingTable& table, ContingencyId contingency);
 
 /// The units that the entry trips. Its feeders make up for them, so both come from one list of
@@ -96,6 +101,8 @@ void select_units(const CommonSection& common, std::span<const ContingencyId> co
 void select_test_units(const CommonSection& common, ContingencyId contingency, UnitSet& out);
 /// Whether the storm budget or the cap on generation keeps a unit out of the entry.
 bool has_withheld_units(const CommonSection& common, std::span<const ContingencyId> contingencies);
+bool has_withheld_units(const CommonSection& common, std::span<const ContingencyId> contingencies,
+                        const EntryExtent& extent);
 
 /// The feeders that the storm budget keeps out of the entry, in ascending order.
 std::vector<FeederId> list_withheld_feeders(const ArmingTable& table,

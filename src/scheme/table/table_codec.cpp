@@ -45,7 +45,8 @@ enum CommonColumn : std::uint8_t {
   // Format 4 adds the signed balance.
   max_powers,
   max_excesses,
-  // Format 6 adds these. Its storm_term columns have the unassured sets alone.
+  // Format 6 adds these. Its storm_term columns have the unassured sets and the exceptions to
+  // the surplus margins.
   packed_storm_terms,
   common_column_count = packed_storm_terms + PackedStormTerms::column_count,
 };
@@ -241,6 +242,19 @@ void read_signed_balance(ColumnReader& reader, CommonSection& common) {
       read_terms(reader, storm_term_columns, std::ssize(common.contingencies));
 }
 
+void append_surplus_margins(Columns& columns, const SurplusMargins& margins) {
+  std::ranges::copy(margins.by_size, std::back_inserter(columns[common_scalars]));
+  append_terms(columns, storm_term_columns, margins.exceptions);
+}
+
+void read_surplus_margins(ColumnReader& reader, CommonSection& common) {
+  SurplusMargins& margins = common.storm.margins;
+  for (std::uint32_t& margin : margins.by_size) {
+    margin = reader.read(common_scalars);
+  }
+  margins.exceptions = read_terms(reader, storm_term_columns, std::ssize(common.contingencies));
+}
+
 }  // namespace
 
 Bytes encode_common_section(const CommonSection& common, SectionLayout layout) {
@@ -281,6 +295,9 @@ Bytes encode_common_section(const CommonSection& common, SectionLayout layout) {
     return encode_columns(columns, radial_format_version);
   }
   append_signed_balance(columns, common);
+  if (is_packed) {
+    append_surplus_margins(columns, common.storm.margins);
+  }
   columns.resize(is_packed ? common_column_count : packed_storm_terms);
   const bool has_units = !common.units.empty();
   if (has_units) {
@@ -325,6 +342,9 @@ std::optional<CommonSection> decode_common_section(ByteView bytes, ListForm form
   }
   if (common.uses_running_maximum) {
     read_signed_balance(reader, common);
+  }
+  if (reader.get_format_version() >= packed_format_version) {
+    read_surplus_margins(reader, common);
   }
   if (reader.get_format_version() == unit_format_version) {
     read_unit_columns(reader, packed_storm_terms, /*has_pairs=*/false, common);

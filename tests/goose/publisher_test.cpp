@@ -65,6 +65,9 @@ TEST(CommandPublisher, TellsAUnitFromTheFeederWithItsIndexAndRefusesToCloseIt) {
 TEST_F(CommandPublisherTest, SendsAllCommandsInOneMessageAndWithdrawsEachAtItsExpiry) {
   EXPECT_TRUE(
       list_commanded_feeders(publisher.poll_message(start_time).value(), publication).empty());
+  // Both breakers are open already, so neither command is withdrawn by an opening.
+  publisher.observe_position({{PointKind::feeder, 10}, 0, false});
+  publisher.observe_position({{PointKind::feeder, 12}, 0, false});
   publisher.set_command(make_trip(10, 100ms));
   publisher.set_command(make_trip(12, 400ms));
   publisher.observe_position({{PointKind::feeder, 10}, 0, false});
@@ -113,6 +116,43 @@ TEST_F(CommandPublisherTest, TestCommandsUseOnlyATestPublication) {
   EXPECT_FALSE(test_publisher.set_command(make_trip(10, 400ms)));
   EXPECT_TRUE(test_publisher.set_command(make_trip(10, 400ms, true)));
   EXPECT_TRUE(test_publisher.poll_message(start_time).value().is_simulated);
+}
+
+TEST(CommandPublisher, WithdrawsACommandOnceItsBreakerHasMoved) {
+  const Publication publication{
+      .block = make_relay_block(), .feeders = {10}, .units = {UnitId{10}}};
+  const TimePoint expires_at = start_time + 400ms;
+  for (const BreakerCommand& command :
+       {make_trip(10, 400ms),
+        BreakerCommand{.actuator = 10, .cause = TripCause::manual, .expires_at = expires_at},
+        BreakerCommand{.actuator = UnitId{10}, .expires_at = expires_at},
+        BreakerCommand{.actuator = 10, .action = BreakerAction::close, .expires_at = expires_at}}) {
+    CommandPublisher publisher(publication, 8ms, 5s, start_time);
+    const bool is_trip = command.action == BreakerAction::trip;
+    const PointId point = get_point(command.actuator);
+    publisher.observe_position({point, 5, is_trip});
+    publisher.set_command(command);
+    const std::uint32_t state_number = publisher.poll_message(start_time).value().state_number;
+    publisher.observe_position({point, 0, !is_trip});
+    publisher.observe_position({point, 5, is_trip});
+    const std::optional<Pdu> pdu = publisher.poll_message(start_time + 1ms);
+    ASSERT_TRUE(pdu);
+    EXPECT_EQ(pdu->state_number, state_number + 1);
+    EXPECT_FALSE(publisher.has_command());
+  }
+}
+
+TEST_F(CommandPublisherTest, TripOfABreakerThatIsStillClosingLastsUntilItOpensAgain) {
+  publisher.observe_position({{PointKind::feeder, 10}, 0, false});
+  publisher.set_command(make_trip(10, 400ms));
+  for (const bool is_closed : {false, true}) {
+    publisher.observe_position({{PointKind::feeder, 10}, 0, is_closed});
+    EXPECT_TRUE(publisher.has_command());
+  }
+  publisher.observe_position({{PointKind::feeder, 10}, 0, false, false});
+  EXPECT_TRUE(publisher.has_command());
+  publisher.observe_position({{PointKind::feeder, 10}, 0, false});
+  EXPECT_FALSE(publisher.has_command());
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "net/goose/command_publisher.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "net/goose/command_data_set.hpp"
 #include "net/goose/goose_parameters.hpp"
@@ -15,6 +16,7 @@ CommandPublisher::CommandPublisher(const Publication& publication, Duration min_
       is_test_(publication.is_test),
       commands_(actuators_.size()),
       is_unanswered_(actuators_.size()),
+      positions_(actuators_.size()),
       publisher_(publication.block, actuators_.size() * members_per_command,
                  {min_interval, max_interval, publication.is_test}) {
   publisher_.reset_counters(last_state_number);
@@ -41,9 +43,20 @@ bool CommandPublisher::set_command(const BreakerCommand& command) {
 
 void CommandPublisher::observe_position(const PointSample& sample) {
   for (std::size_t index = 0; index < commands_.size(); ++index) {
-    const auto& command = commands_[index];
-    if (command && sample.is_valid && sample.point == get_point(command->actuator)) {
-      is_unanswered_[index] = sample.is_closed != (command->action == BreakerAction::close);
+    if (sample.point != get_point(actuators_[index])) {
+      continue;
+    }
+    const auto position = sample.is_valid ? std::optional(sample.is_closed) : std::nullopt;
+    const bool has_moved = std::exchange(positions_[index], position) != position;
+    std::optional<BreakerCommand>& command = commands_[index];
+    if (!command || !position) {
+      continue;
+    }
+    is_unanswered_[index] = *position != (command->action == BreakerAction::close);
+    // A breaker that was in the commanded position already can still be leaving it.
+    if (has_moved && !is_unanswered_[index] && !is_test_) {
+      command.reset();
+      has_changed_ = true;
     }
   }
 }

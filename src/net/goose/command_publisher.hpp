@@ -17,7 +17,10 @@ class CommandPublisher {
   /// to another publication.
   bool set_command(const BreakerCommand& command);
   /// A real command is repeated at min_interval until its breaker reports the commanded position.
+  /// A move into that position withdraws it, so that it cannot operate the breaker a second time.
   void observe_position(const PointSample& sample);
+  /// Whether poll_message has a new state to send.
+  bool has_changed() const { return has_changed_; }
   bool has_command() const;
   /// Whether the actuator with this point has a command.
   bool has_command_for(PointId point) const;
@@ -38,6 +41,8 @@ class CommandPublisher {
   std::vector<std::optional<BreakerCommand>> commands_;
   /// Parallel to actuators_: the breaker has not reported the commanded position yet.
   std::vector<bool> is_unanswered_;
+  /// Parallel to actuators_: whether the breaker is closed, or nullopt without a valid position.
+  std::vector<std::optional<bool>> positions_;
   std::vector<Member> members_;
   Publisher publisher_;
   bool has_changed_ = false;

@@ -59,6 +59,14 @@ struct StationLan::State {
     }
   }
 
+  void observe_positions(std::span<const PointSample> positions) {
+    for (goose::CommandPublisher& publisher : publishers) {
+      for (const PointSample& sample : positions) {
+        publisher.observe_position(sample);
+      }
+    }
+  }
+
   void handle_message(const goose::ReceivedPdu& received, Duration age, TimePoint now) {
     const goose::Pdu& pdu = received.pdu;
     const auto entry = subscriber_indices.find(pdu.reference);
@@ -72,11 +80,7 @@ struct StationLan::State {
     } else {
       port.add_tag_size(received.tag_size);
     }
-    for (goose::CommandPublisher& publisher : publishers) {
-      for (const PointSample& sample : result.samples) {
-        publisher.observe_position(sample);
-      }
-    }
+    observe_positions(result.samples);
     if (RelayMessage relay_message = result.relay_message;
         !result.samples.empty() || !relay_message.readings.empty()) {
       // Copied, because the batch can hold a later message of the same subscription.
@@ -156,6 +160,9 @@ std::span<const StationMessage> StationLan::receive(TimePoint now) {
   for (const goose::ReceivedPdu& received : batch) {
     state_->handle_message(received, std::max(wall_time - received.received_at, 0us), now);
   }
+  if (std::ranges::any_of(state_->publishers, &goose::CommandPublisher::has_changed)) {
+    state_->send_due_messages(now);
+  }
   return state_->messages;
 }
 
@@ -203,6 +210,7 @@ std::span<const StationMessage> StationLan::handle_timers(TimePoint now) {
   state_->messages.clear();
   for (goose::Subscriber& subscriber : state_->subscribers) {
     if (const auto samples = subscriber.handle_timer(now); !samples.empty()) {
+      state_->observe_positions(samples);
       state_->messages.push_back({samples});
     }
   }

@@ -104,6 +104,16 @@ class PowerComparisonTest : public FieldFixture {
   std::multimap<std::pair<Duration, std::uint32_t>, PowerReadings> in_flight_;
 };
 
+TEST_F(PowerComparisonTest, ReportOfAReadingFromBeforeAFallYieldsIfLaterReadingsWereLost) {
+  run_for(3s);
+  is_link_up = false;
+  power_mw = 240;
+  run_for(1100ms);
+  for (const EventRecord& report : open_breaker()) {
+    EXPECT_TRUE(report.power_kw == 240'000 || yields_to_partner(report)) << *report.power_kw;
+  }
+}
+
 TEST_F(PowerComparisonTest, ReportsThatDifferAfterARealFallAreNotBothImmediate) {
   for (Duration age = 0ms; age < 1200ms; age += 10ms) {
     scales = {1, 1};

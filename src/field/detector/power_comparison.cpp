@@ -54,6 +54,7 @@ void PowerComparison::set_own_power(std::optional<ElementPower> power, Duration 
     return;
   }
   if (!moved_to_mw_ || !are_agreeing(*moved_to_mw_, power->pre_fault_mw)) {
+    has_moved_ = moved_to_mw_.has_value();
     moved_to_mw_ = power->pre_fault_mw;
     moved_at_ = now;
     is_meter_settled_ = false;
@@ -160,10 +161,11 @@ PowerChoice PowerComparison::choose_power(std::optional<ElementPower> own, Durat
   if (!own) {
     return {true, partner->power};
   }
-  // After a recent change of the own value, the partner's reading may precede the same change. The
+  // The partner's last reading may precede a change of the own value, if later ones were lost. The
   // partner then reports another power than that reading, so its report must take precedence.
-  const bool is_recent_change = now - moved_at_ < get_partner_lag() ||
-                                !are_agreeing(moved_to_mw_.value_or(0), own->pre_fault_mw);
+  const bool is_recent_change =
+      (has_moved_ ? partner->received_at : now) - moved_at_ < get_partner_lag() ||
+      !are_agreeing(moved_to_mw_.value_or(0), own->pre_fault_mw);
   const PowerChoice partner_choice{true, partner->power, is_recent_change};
   const double partner_mw = partner->power.pre_fault_mw;
   if (are_agreeing(own->pre_fault_mw, partner_mw)) {

@@ -107,6 +107,8 @@ class PowerComparison {
   /// The own value when it last moved by more than two detectors may differ, and that time.
   std::optional<double> moved_to_mw_;
   Duration moved_at_{};
+  /// False while moved_to_mw_ is the first value of this run.
+  bool has_moved_ = false;
   std::optional<PowerReading> sent_;
   /// The last value that had support. It is valid while standing_ is verified.
   double supported_mw_ = 0;

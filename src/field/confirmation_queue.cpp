@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "base/codec.hpp"
 #include "scheme/protocol/episode.hpp"
@@ -15,7 +16,9 @@ namespace {
 constexpr std::array<Duration, 5> retry_intervals = {40ms, 500ms, 500ms, 1s, 2s};
 /// Far above what a node produces while no controller is running to reclose anything.
 constexpr std::size_t max_item_count = 4096;
-constexpr std::size_t max_messages_per_retry = 8;
+constexpr std::size_t max_messages_per_burst = 8;
+/// A burst takes this long on a link of 2 Mbit/s.
+constexpr Duration burst_interval = 40ms;
 /// Keeps a Confirmation and its Acknowledgement within one datagram.
 constexpr std::size_t max_statement_bytes = 1000;
 
@@ -138,7 +141,7 @@ void ConfirmationQueue::send_statements(TimePoint now,
     const std::size_t size = encode(*item.statement).size();
     byte_count += size;
     if (byte_count > max_statement_bytes) {
-      if (++message_count > max_messages_per_retry) {
+      if (++message_count > max_messages_per_burst) {
         return;
       }
       messages.push_back({Destination::to_controllers(), Confirmation{.sent_at = now}});
@@ -155,11 +158,14 @@ void ConfirmationQueue::handle_timer(TimePoint now, FormatLevel level,
   }
   // The newest items go first: they are the ones with a report deadline.
   auto item = items_.rbegin();
-  for (std::size_t count = 0; count < max_messages_per_retry && item != items_.rend(); ++count) {
+  for (std::size_t count = 0; count < max_messages_per_burst && item != items_.rend(); ++count) {
     Confirmation confirmation{.sent_at = now};
     for (; item != items_.rend() && confirmation.trips.size() < Confirmation::max_trip_count &&
            confirmation.events.size() < Confirmation::max_event_count;
          ++item) {
+      if (std::exchange(item->is_sent, true)) {
+        continue;
+      }
       if (item->event && std::ranges::count(confirmation.events, *item->event) == 0) {
         confirmation.events.push_back(*item->event);
       }
@@ -170,6 +176,14 @@ void ConfirmationQueue::handle_timer(TimePoint now, FormatLevel level,
     if (!confirmation.events.empty() || !confirmation.trips.empty()) {
       messages.push_back({Destination::to_controllers(), std::move(confirmation)});
     }
+  }
+  if (std::ranges::any_of(items_,
+                          [](const Item& other) { return !other.is_sent && !other.statement; })) {
+    send_at_ = now + burst_interval;
+    return;
+  }
+  for (Item& sent : items_) {
+    sent.is_sent = false;
   }
   if (level >= FormatLevel::level_1) {
     send_statements(now, messages);

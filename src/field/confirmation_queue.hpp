@@ -15,6 +15,8 @@ class ConfirmationQueue {
     bool is_restored = false;
     /// Present only without event and trip.
     std::optional<Statement> statement;
+    /// It has been sent since the last retry began.
+    bool is_sent = false;
 
     RAS_FIELDS(event, trip, statement)
   };

@@ -363,5 +363,38 @@ TEST_F(CommandOutcomes, FunctionalTestFailsIfASubstationThatIsHeardConfirmsNothi
   EXPECT_THAT(get_outcome().failed_feeders, ElementsAre(feeder));
 }
 
+TEST_F(CommandOutcomes, ManualShedThatACrewUndidUnheardDoesNotFail) {
+  start_command(ShedManually{20, 2});
+  silent_substations = list_zone_substations(2);
+  const TimePoint commanded_at = get_now();
+  execute_orders_for(1s);
+  for (const FeederId feeder : result.feeders) {
+    grid.set_feeder_closed(feeder, true);
+  }
+  execute_orders_for(6s);
+  silent_substations.clear();
+  execute_orders_for(2s);
+  for (const FeederId feeder : result.feeders) {
+    const TripRecord trip{.actuator = feeder,
+                          .cause = TripCause::manual,
+                          .commanded_at = commanded_at,
+                          .load_mw = static_cast<float>(grid.get_feeder_load_mw(feeder))};
+    send_to_controllers(get_substation(feeder),
+                        Confirmation{.trips = {trip}, .sent_at = get_now()});
+  }
+  execute_orders_for(2s);
+  EXPECT_EQ(get_outcome().state, CommandState::completed);
+  EXPECT_EQ(get_outcome().operated_feeders, result.feeders);
+}
+
+TEST_F(CommandOutcomes, ManualShedAfterARiseOfTheLoadReplacesNoTargetInFlight) {
+  grid.step_load(5);
+  run_for(300ms);
+  start_command(ShedManually{100, 2});
+  run_for(700ms);
+  execute_orders_for(3s);
+  EXPECT_THAT(ordered_feeders, ElementsAreArray(result.feeders));
+}
+
 }  // namespace
 }  // namespace ras

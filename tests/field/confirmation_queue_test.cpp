@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 namespace ras {
 namespace {
 
@@ -25,6 +27,25 @@ TEST(ConfirmationQueue, StepOfTheTimeMovesOnlyWhatThisRunDatedOnUnconfirmedTime)
               AllOf(SizeIs(3), Each(Field(&TripRecord::commanded_at, start_time))));
   EXPECT_THAT(confirmation.events, Each(Field(&EventRecord::detected_at, start_time)));
   EXPECT_EQ(confirmation.events.at(1).clock_correction, -1h);
+}
+
+TEST(ConfirmationQueue, SendsEveryTripOfALargeShedInPacedBursts) {
+  ConfirmationQueue queue;
+  for (FeederId feeder = 0; feeder < 700; ++feeder) {
+    queue.add_trip({.actuator = feeder, .commanded_at = start_time}, std::nullopt, start_time);
+  }
+  std::set<FeederId> feeders;
+  while (queue.get_deadline() <= start_time + 250ms) {
+    std::vector<OutgoingMessage> messages;
+    queue.handle_timer(queue.get_deadline(), newest_format_level, messages);
+    EXPECT_THAT(messages, SizeIs(Le(8)));
+    for (const OutgoingMessage& outgoing : messages) {
+      for (const TripRecord& trip : std::get<Confirmation>(outgoing.message).trips) {
+        feeders.insert(trip.actuator.get_feeder());
+      }
+    }
+  }
+  EXPECT_EQ(feeders.size(), 700);
 }
 
 }  // namespace

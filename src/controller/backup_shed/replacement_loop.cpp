@@ -82,8 +82,10 @@ Shortfall measure_shortfall(const EstimateContext& context, Shortfall shortfall,
     const double share = opening.has_failed() && was_selected     ? 1
                          : opening.state == OpeningState::unknown ? shares[feeder]
                                                                   : 0;
+    const double measured_mw = context.estimator.breakers.get_load_mw(feeder);
+    // An operator's targets were selected by their measured load.
     const double load_mw =
-        table_mw != 0 ? table_mw : context.estimator.breakers.get_load_mw(feeder);
+        table_mw == 0 || (demand.action && measured_mw > table_mw) ? measured_mw : table_mw;
     shortfall.missing_mw -= (1 - share) * load_mw;
     connected_mw[feeder] = opening.has_failed() ? opening.connected_mw : share * table_mw;
     if (share > 0) {
@@ -94,6 +96,10 @@ Shortfall measure_shortfall(const EstimateContext& context, Shortfall shortfall,
         shortfall.expired_mw += share * load_mw;
       }
     }
+  }
+  // Until its targets have reported, only a failure shows that a manual shed is short.
+  if (demand.action && !account.pending_feeders.empty() && shortfall.failed_feeders.empty()) {
+    shortfall.missing_mw = 0;
   }
   return shortfall;
 }

@@ -18,11 +18,11 @@ inline CommandState classify_failure(const CommandOutcome& outcome) {
 
 /// Whether a confirmation of a command since the time may still be on its way.
 inline bool may_still_confirm(const EstimateContext& context, ActuatorId actuator, TimePoint since,
-                              TimePoint now) {
+                              TimePoint now,
+                              Duration timeout = CommandParameters::confirmation_timeout) {
   const SubstationId substation = get_actuator_substation(context.get_model(), actuator);
   return !context.estimator.nodes.is_live(substation, now) ||
-         context.estimator.nodes.get_resumption_time(substation) >
-             std::max(since, now - CommandParameters::confirmation_timeout);
+         context.estimator.nodes.get_resumption_time(substation) > std::max(since, now - timeout);
 }
 
 }  // namespace ras

@@ -15,6 +15,8 @@ struct CommandParameters {
 
   /// Twice a substation's longest interval between repeats of a confirmation.
   static constexpr Duration confirmation_timeout = 4s;
+  /// The same for a breaker that is closed again, whose trip is repeated with its telemetry.
+  static constexpr Duration reclosed_confirmation_timeout = 2400ms;
 
   // command_tracker
 

@@ -20,6 +20,9 @@ namespace {
 
 /// A manual shed has completed with this share of the requested load.
 constexpr double min_completed_share = 0.95;
+/// A substation paces its confirmations. In this time for each target, it has sent them three
+/// times.
+constexpr Duration confirmation_time_per_target = 1ms;
 
 auto view_recent_commands(const History& history) {
   return history.actions | std::views::reverse |
@@ -131,14 +134,23 @@ CommandOutcome CommandTracker::assess_manual_shed(
   if (has_unknown_cause && (recorded.state != CommandState::in_progress || now < demand.ends_at)) {
     return recorded;
   }
+  // Likewise, a closed one can have opened and been closed again during the outage.
+  std::vector<FeederId> failed_feeders = account.failed_feeders;
+  std::erase_if(failed_feeders, [&](FeederId feeder) {
+    return !demand.commands.at(feeder).confirmation &&
+           !std::ranges::binary_search(recorded.failed_feeders, feeder) &&
+           may_still_confirm(
+               context_, feeder, demand.started_at, now,
+               timing::scale_to_telemetry(CommandParameters::reclosed_confirmation_timeout));
+  });
   CommandOutcome outcome{
       .actual_mw = account.opened_mw,
       .operated_feeders = account.opened_feeders,
-      .failed_feeders = account.failed_feeders,
+      .failed_feeders = failed_feeders,
       .unconfirmed_feeders = subtract_feeders(
-          unite_feeders(action->result.feeders,
+          unite_feeders(unite_feeders(action->result.feeders, account.failed_feeders),
                         unite_feeders(account.pending_feeders, account.unknown_feeders)),
-          unite_feeders(account.opened_feeders, account.failed_feeders))};
+          unite_feeders(account.opened_feeders, failed_feeders))};
   std::ranges::copy_if(account.failed_feeders, std::back_inserter(outcome.jammed_feeders),
                        [&](FeederId feeder) {
                          return demand.commands.at(feeder).has_outcome(TripOutcome::breaker_failed);
@@ -179,7 +191,9 @@ CommandOutcome CommandTracker::assess_functional_test(const OperatorAction& acti
   const CommandOutcome& recorded = action.field_command->outcome;
   const TimePoint decided_at = action.field_command->decided_at;
   // The log is in order, so a later table shows that the confirmations would have been committed.
-  const TimePoint due_at = decided_at + test_lead + 2 * timing::event_life;
+  const std::ptrdiff_t target_count = event ? std::ssize(event->entry.feeders) : 0;
+  const TimePoint due_at =
+      decided_at + test_lead + 2 * timing::event_life + target_count * confirmation_time_per_target;
   const bool is_due = history.find_newest_table()->image.id.snapshot_time >= due_at ||
                       now >= due_at + timing::table_life;
   if (event) {

@@ -8,7 +8,12 @@
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
-namespace {}  // namespace
+namespace {
+
+/// An unacknowledged trip is repeated within this time of any closed position of its breaker.
+constexpr Duration max_confirmation_lag = 500ms;
+
+}  // namespace
 
 SubstationNode::SubstationNode(NodeId self, SchemeLayout layout, ZoneId zone,
                                std::span<const FeederConfig> feeders,
@@ -265,12 +270,14 @@ void SubstationNode::process_samples(std::span<const PointSample> samples, TimeP
   bool has_changed = false;
   std::vector<PointSample> telemetry(samples.begin(), samples.end());
   for (PointSample& sample : telemetry) {
-    if (breakers_.observe(sample, received_at, now) || units_.observe(sample, received_at, now)) {
-      has_changed = true;
-      // A controller that has missed the trip would take a closed breaker for one that has failed.
-      if (sample.is_closed && confirmations_.has_trip(sample.point)) {
-        confirmations_.restart_timer(now);
-      }
+    const bool has_moved =
+        breakers_.observe(sample, received_at, now) || units_.observe(sample, received_at, now);
+    has_changed |= has_moved;
+    // A controller that has missed the trip would take a closed breaker for one that has failed.
+    const TimePoint confirm_by = has_moved ? now : now + max_confirmation_lag;
+    if (sample.is_closed && confirm_by < confirmations_.get_deadline() &&
+        confirmations_.has_trip(sample.point)) {
+      confirmations_.restart_timer(confirm_by);
     }
     if (sample.point.kind != PointKind::frequency) {
       rearm_failed_stage(sample, received_at);

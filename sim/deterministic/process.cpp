@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/time_units.hpp"
+#include "scheme/protocol/queue_time.hpp"
 #include "sim/deterministic/world.hpp"
 
 namespace ras::sim::deterministic {
@@ -89,8 +90,10 @@ void Process::set_paused(bool is_paused) {
   if (world_.random.draw_chance(0.5)) {
     run_deferred_inputs();
   }
-  for (const auto& [message, plane] : std::exchange(deferred_messages_, {})) {
-    receive_message(message, plane);
+  for (const auto& [message, plane, received_at] : std::exchange(deferred_messages_, {})) {
+    auto copy = std::make_shared<ReceivedMessage>(*message);
+    discount_queue_time(copy->message, world_.get_time() - received_at);
+    receive_message(copy, plane);
   }
   run_deferred_inputs();
 }
@@ -114,7 +117,7 @@ void Process::record_alarm(std::string_view name, bool is_active, const std::str
 
 void Process::receive_message(const SharedMessage& message, std::size_t plane) {
   if (is_paused_ && deferred_messages_.size() < max_deferred_message_count) {
-    deferred_messages_.emplace_back(message, plane);
+    deferred_messages_.emplace_back(message, plane, world_.get_time());
   } else if (is_active()) {
     if (const auto* const notice = std::get_if<EventNotice>(&message->message);
         notice != nullptr && world_.is_verbose) {

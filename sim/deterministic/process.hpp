@@ -81,7 +81,8 @@ class Process {
   bool is_paused_ = false;
   std::uint32_t start_count_ = 0;
   std::vector<Action> deferred_local_inputs_;
-  std::vector<std::pair<SharedMessage, std::size_t>> deferred_messages_;
+  /// Each with its plane and its time of arrival.
+  std::vector<std::tuple<SharedMessage, std::size_t, TimePoint>> deferred_messages_;
   TimePoint timer_at_ = no_deadline;
   /// By name and subject. They end with the process.
   std::set<std::pair<std::string, std::string>> active_alarms_;

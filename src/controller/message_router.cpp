@@ -119,12 +119,14 @@ MessageRouter::Verdict MessageRouter::handle_notice(NodeId sender, const EventNo
   }
   for (const EventRecord& earlier : notice.episode | std::views::filter(is_date_credible)) {
     if (has_valid_origin(components_.state.get_history(), earlier, now)) {
+      components_.registry.record_arrival(earlier, now - notice.queue_time);
       components_.registry.add_report(earlier, now);
       signed_reports_.add_report(earlier, now);
     } else {
       components_.count_drops(DropCause::unauthorized);
     }
   }
+  components_.registry.record_arrival(notice.event, now - notice.queue_time);
   components_.registry.add_report(notice.event, now);
   signed_reports_.add_report(notice.event, now);
   signed_reports_.erase_events([&](const EventRecord& report) {

@@ -115,9 +115,11 @@ void FieldNode::handle_notice(NodeId sender, const EventNotice& notice, TimePoin
       if (!has_valid_origin(event)) {
         count_drop(DropCause::unauthorized);
       } else if (!clock_.is_in_future(event.detected_at, now)) {
+        events_.record_arrival(event, now - notice.queue_time);
         events_.add_report(event, get_decision_time(now));
       }
     }
+    events_.record_arrival(notice.event, now - notice.queue_time);
     events_.add_report(notice.event, get_decision_time(now));
   }
   process_notice(notice, now);

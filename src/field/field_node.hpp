@@ -34,6 +34,7 @@ class FieldNode {
   virtual void handle_missed_state(std::span<const PointSample> /*samples*/) {}
   /// The last call before a clean stop. The shell must finish the writes that it adds.
   virtual void handle_stop(Duration /*monotonic*/) {}
+  /// A substation's shell must first pass all queued input, since this ends holds and timeouts.
   void handle_timer(const ClockReading& clocks);
   /// Results arrive in the order of the writes.
   virtual void handle_write_result(StoredFile /*file*/, bool /*is_durable*/,
@@ -71,8 +72,6 @@ class FieldNode {
   FieldActions& get_actions() { return actions_; }
   /// On the monotonic clock.
   Duration get_deadline() const;
-  /// Whether the next handle_timer ends a hold. The shell must first pass all queued notices.
-  bool is_hold_due(Duration monotonic) const { return get_time(monotonic) >= get_hold_deadline(); }
   TimePoint get_time(Duration monotonic) const { return clock_.get_time(monotonic); }
   /// Those of the local default; empty until the grid model has been changed.
   const EventSources& get_event_sources() const { return event_sources_; }

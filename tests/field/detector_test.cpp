@@ -399,6 +399,35 @@ TEST_F(DetectorTest, ReportThatIsDelayedPastASwitchIsHeld) {
   EXPECT_EQ(trip(0, 50ms).hold, 135ms);
 }
 
+TEST_F(DetectorTest, LateReportNamesTheTableOfItsSendingFromLevel2) {
+  for (const FormatLevel level : {FormatLevel::level_1, FormatLevel::level_2}) {
+    const bool is_stated = level == FormatLevel::level_2;
+    const Version version = is_stated ? 7 : 6;
+    advance_to(2s * version - 1s);
+    TableImage image = make_image(version, make_table(version));
+    image.header.format_level = level;
+    deliver_image(image);
+    settle_table(version);
+    advance_to(2s * version + 30ms);
+    const EventRecord event = trip(is_stated ? 1 : 0, 50ms);
+    EXPECT_EQ(event.table.version, is_stated ? version : version - 1);
+    EXPECT_EQ(event.send_delay, is_stated ? 50ms : 0ms);
+    EXPECT_EQ(event.hold, is_stated ? 105ms : 135ms);
+  }
+}
+
+TEST_F(DetectorTest, BitmapStatesThatItsReliefIsInDoubt) {
+  ArmingTable table = make_table(7);
+  table.common.storm = {.assured_count = 1, .budget = 15};
+  table.common.contingencies[0].relief = table.common.contingencies[1].relief = 10;
+  advance_to(13s);
+  deliver_image(make_image(7, table));
+  advance_to(14'500ms);
+  trip(1);
+  advance_to(now + 50ms);
+  EXPECT_EQ(take_messages<EventNotice>().back().targets.doubtful_event_count, 1);
+}
+
 TEST_F(DetectorTest, DegradedDetectorNamesNoTable) {
   advance_to(19s);
   EXPECT_EQ(trip().table, TableId{});

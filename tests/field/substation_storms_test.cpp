@@ -191,6 +191,24 @@ TEST_F(SubstationStormTest, ReliefStaysWithheldIfAnEarlierEventArrivesLater) {
   EXPECT_THAT(take_commands(), testing::IsEmpty());
 }
 
+TEST_F(SubstationStormTest, ReliefInABitmapWaitsForTheEventsThatCanWithholdIt) {
+  for (const bool has_earlier_event : {false, true}) {
+    const Version version = has_earlier_event ? 8 : 6;
+    push_table(version - 1);
+    advance_to(2s * version + 500ms);
+    EventNotice notice{make_event(1, version, 10ms)};
+    notice.targets = encode_target_bitmaps(version, std::vector<FeederId>{4}, 99)[0];
+    notice.targets.doubtful_event_count = 1;
+    deliver(detector_a, notice);
+    EXPECT_THAT(take_commands(), testing::IsEmpty());
+    if (has_earlier_event) {
+      deliver(detector_a, EventNotice{make_event(0, version, 70ms)});
+    }
+    advance_to(now + 75ms);
+    EXPECT_THAT(take_commands(), testing::SizeIs(has_earlier_event ? 0 : 1));
+  }
+}
+
 // A quiet grid's first three events wait for nothing, so the budget can be exceeded by the relief
 // of the events that a substation heard first. Here that is all of it, and the fourth adds none.
 TEST_F(SubstationStormTest, OnlyTheFirstThreeEventsThatAreHeardCanExceedTheBudget) {

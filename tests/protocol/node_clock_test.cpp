@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <random>
 
+#include "scheme/protocol/queue_time.hpp"
+
 namespace ras {
 namespace {
 
@@ -215,6 +217,55 @@ TEST(NodeClock, ControllerPrefersOneConfirmedNodeToThoseThatHaveJustStarted) {
   node.add_reply({Role::substation, 1}, 300ms, 0s, true);
   EXPECT_TRUE(node.clock.is_confirmed());
   EXPECT_EQ(node.get_error(), 0s);
+}
+
+/// A round trip to each controller on paths of 10 ms, with a further delay in one direction.
+void exchange_delayed_times(TestNode& node, Duration start, Duration request_delay,
+                            Duration reply_delay, bool is_delay_measured) {
+  for (std::uint32_t index = 0; index < controller_count; ++index) {
+    Message message = Heartbeat{.time_request = start};
+    discount_queue_time(message, is_delay_measured ? request_delay : 0us);
+    const Duration answered_at = start + 10ms + request_delay;
+    message = TimeReply{std::get<Heartbeat>(message).time_request.value(),
+                        get_true_time(answered_at), 0us, true};
+    discount_queue_time(message, is_delay_measured ? reply_delay : 0us);
+    node.clock.handle_reply({Role::controller, index}, std::get<TimeReply>(message),
+                            answered_at + 10ms + reply_delay);
+  }
+}
+
+TEST(NodeClock, QueuedRoundTripsShortenNoHold) {
+  for (const bool is_measured : {true, false}) {
+    for (const Duration delay : {30ms, 100ms, 150ms, 360ms}) {
+      for (const bool is_request_queued : {true, false}) {
+        TestNode node(0ms);
+        if (!is_measured) {
+          exchange_delayed_times(node, 0s, 0us, 0us, false);
+        }
+        for (const Duration start : {1s, 2s, 3s, 4s}) {
+          exchange_delayed_times(node, start, is_request_queued ? delay : 0us,
+                                 is_request_queued ? 0us : delay, is_measured);
+        }
+        EXPECT_EQ(measure_hold(node, node), timing::arrival_bound)
+            << is_measured << " " << delay.count() << " " << is_request_queued;
+      }
+    }
+  }
+}
+
+TEST(NodeClock, FirstRoundTripsThatNoPathsExplainShortenNoHold) {
+  TestNode node(0ms);
+  exchange_delayed_times(node, 1s, 300ms, 0us, false);
+  EXPECT_EQ(measure_hold(node, node), timing::arrival_bound);
+}
+
+TEST(NodeClock, PathThatStaysSlowerIsBelieved) {
+  TestNode node(0ms);
+  exchange_delayed_times(node, 0s, 0us, 0us, false);
+  for (Duration start = 1s; start < 40s; start += 1s) {
+    exchange_delayed_times(node, start, 0us, 30ms, false);
+  }
+  EXPECT_EQ(node.clock.get_max_lead(), 40ms);
 }
 
 }  // namespace

@@ -15,6 +15,7 @@
 #include "field/daemon/daemon_program.hpp"
 #include "field/daemon/path_supervision.hpp"
 #include "field/daemon/service_watchdog.hpp"
+#include "scheme/protocol/queue_time.hpp"
 
 namespace ras {
 namespace {
@@ -172,11 +173,14 @@ void ControllerDaemon::handle_datagram(const Datagram& datagram, std::size_t pla
   if (is_path_probe(datagram.payload)) {
     return;
   }
-  const auto result = authenticator_.open(datagram.payload);
+  auto result = authenticator_.open(datagram.payload);
   if (const auto* const cause = std::get_if<DropCause>(&result)) {
     controller_.count_drops(*cause);
   } else {
-    controller_.handle_message(std::get<ReceivedMessage>(result), plane, read_monotonic_clock());
+    auto& received = std::get<ReceivedMessage>(result);
+    const ClockReading clocks = read_clocks();
+    discount_queue_time(received.message, clocks.wall - datagram.received_at);
+    controller_.handle_message(received, plane, clocks.monotonic);
   }
 }
 
@@ -188,7 +192,7 @@ void ControllerDaemon::handle_signal(int signal) {
   }
   try {
     reload_keys_and_routes(config_path_, config_);
-    sender_.replace_routes(config_.wan);
+    sender_.replace_routes_and_keys(config_.wan, config_.keys);
     authenticator_ = Authenticator(self_, config_.keys);
     ingest_.replace_keys(config_.keys);
     announce_configuration();
@@ -244,7 +248,7 @@ void ControllerDaemon::execute_output(ControllerOutput output, Duration monotoni
   if (output.write) {
     store_writer_.submit_write(std::move(*output.write));
   }
-  sender_.send_messages(std::move(output.messages), authenticator_);
+  sender_.send_messages(std::move(output.messages), authenticator_, controller_.get_time({}));
   controller_.set_send_failure_count(wan_.get_send_failure_count());
   for (Computation& computation : output.computations) {
     start_computation(std::move(computation));

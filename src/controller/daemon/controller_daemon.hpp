@@ -72,7 +72,7 @@ class ControllerDaemon {
   std::atomic<bool> has_pending_ems_report_ = false;
 
   // Last, so that their threads end before the members that they use are destroyed.
-  MessageSender sender_{wan_};
+  MessageSender sender_{wan_, self_, config_.keys};
   TelemetryIngest ingest_;
   std::unique_ptr<ems::Client> ems_client_;
   StoreWriter store_writer_;

@@ -4,6 +4,7 @@
 
 #include "base/errors.hpp"
 #include "base/scheduling.hpp"
+#include "scheme/protocol/queue_time.hpp"
 
 namespace ras {
 namespace {
@@ -23,9 +24,20 @@ bool is_field_control(const OutgoingMessage& outgoing) {
   return !is_for_peer && get_traffic_class(outgoing.message) == TrafficClass::control;
 }
 
+/// Call it just before the sending: a time reply then states that instant, however long it waited.
+void seal_message(OutgoingMessage& outgoing, Authenticator& authenticator, TimePoint clock_origin,
+                  Bytes& datagram) {
+  if (const auto* const reply = std::get_if<TimeReply>(&outgoing.message)) {
+    discount_queue_time(outgoing.message,
+                        clock_origin + read_monotonic_clock() - reply->sender_time);
+  }
+  authenticator.seal(outgoing.destination, outgoing.message, datagram);
+}
+
 }  // namespace
 
-MessageSender::MessageSender(Wan& wan) : wan_(wan) {
+MessageSender::MessageSender(Wan& wan, NodeId self, const KeyRing& keys)
+    : wan_(wan), self_(self), worker_authenticator_(self, keys) {
   start_worker();
 }
 
@@ -36,7 +48,7 @@ void MessageSender::start_worker() {
 }
 
 void MessageSender::send_messages(std::vector<OutgoingMessage> messages,
-                                  Authenticator& authenticator) {
+                                  Authenticator& authenticator, TimePoint clock_origin) {
   std::size_t datagram_count = 0;
   for (const OutgoingMessage& outgoing : messages) {
     datagram_count +=
@@ -44,8 +56,13 @@ void MessageSender::send_messages(std::vector<OutgoingMessage> messages,
   }
   std::vector<std::pair<OutgoingMessage, Bytes>> burst;
   for (OutgoingMessage& outgoing : messages) {
-    authenticator.seal(outgoing.destination, outgoing.message, datagram_);
-    if (datagram_count >= min_burst_datagram_count && is_field_control(outgoing)) {
+    const bool is_queued = datagram_count >= min_burst_datagram_count && is_field_control(outgoing);
+    if (is_queued && std::holds_alternative<TimeReply>(outgoing.message)) {
+      burst.emplace_back(std::move(outgoing), Bytes{});
+      continue;
+    }
+    seal_message(outgoing, authenticator, clock_origin, datagram_);
+    if (is_queued) {
       burst.emplace_back(std::move(outgoing), datagram_);
     } else {
       wan_.send_message(outgoing, datagram_);
@@ -54,18 +71,24 @@ void MessageSender::send_messages(std::vector<OutgoingMessage> messages,
   if (burst.empty()) {
     return;
   }
-  const auto send_burst = [this, shared = std::make_shared<decltype(burst)>(std::move(burst))] {
-    for (const auto& [outgoing, datagram] : *shared) {
-      wan_.send_message(outgoing, datagram);
-    }
-  };
-  if (!worker_->try_submit(send_burst)) {
-    send_burst();
+  const auto send_burst =
+      [this, clock_origin,
+       shared = std::make_shared<decltype(burst)>(std::move(burst))](Authenticator& sealer) {
+        for (auto& [outgoing, datagram] : *shared) {
+          if (datagram.empty()) {
+            seal_message(outgoing, sealer, clock_origin, datagram);
+          }
+          wan_.send_message(outgoing, datagram);
+        }
+      };
+  if (!worker_->try_submit([this, send_burst] { send_burst(worker_authenticator_); })) {
+    send_burst(authenticator);
   }
 }
 
-void MessageSender::replace_routes(WanConfig config) {
+void MessageSender::replace_routes_and_keys(WanConfig config, const KeyRing& keys) {
   worker_.reset();
+  worker_authenticator_ = Authenticator(self_, keys);
   wan_.replace_routes(std::move(config));
   start_worker();
 }

@@ -11,16 +11,21 @@ namespace ras {
 class MessageSender {
  public:
   /// wan must outlive this.
-  explicit MessageSender(Wan& wan);
+  MessageSender(Wan& wan, NodeId self, const KeyRing& keys);
 
-  void send_messages(std::vector<OutgoingMessage> messages, Authenticator& authenticator);
+  /// clock_origin is the scheme's time at which the monotonic clock was 0.
+  void send_messages(std::vector<OutgoingMessage> messages, Authenticator& authenticator,
+                     TimePoint clock_origin);
   /// Waits until the queued messages have been sent.
-  void replace_routes(WanConfig config);
+  void replace_routes_and_keys(WanConfig config, const KeyRing& keys);
 
  private:
   void start_worker();
 
   Wan& wan_;
+  NodeId self_;
+  /// Used by the thread of worker_.
+  Authenticator worker_authenticator_;
   Bytes datagram_;
   std::optional<BackgroundWorker> worker_;
 };

@@ -30,6 +30,10 @@ class EventRegistry {
 
   explicit EventRegistry(const Context& context) : context_(context) {}
 
+  /// See EventLog::record_arrival.
+  void record_arrival(const EventRecord& report, TimePoint received_at) {
+    log_.record_arrival(report, received_at);
+  }
   /// From a detector, or one that a peer believes.
   void add_report(const EventRecord& report, TimePoint now);
   /// From a detector's confirmation. No substation states an empty selection for a report without a

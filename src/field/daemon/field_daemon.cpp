@@ -9,6 +9,7 @@
 #include "field/daemon/service_watchdog.hpp"
 #include "field/daemon/stored_files.hpp"
 #include "scheme/protocol/frame.hpp"
+#include "scheme/protocol/queue_time.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
@@ -104,7 +105,7 @@ void FieldDaemon::handle_datagram(const Datagram& datagram) {
     return;
   }
   handle_deferred_notices();
-  open_datagram(datagram.payload);
+  open_datagram(datagram.payload, datagram.received_at);
 }
 
 void FieldDaemon::handle_probe(const Datagram& datagram, ProbeType type) {
@@ -167,18 +168,20 @@ void FieldDaemon::handle_deferred_notices() {
 void FieldDaemon::open_unless_redundant(ByteView notice) {
   if (!node_.drop_if_redundant(*peek_event_notice(notice, last_notice_.message),
                                read_monotonic_clock())) {
-    open_datagram(notice);
+    open_datagram(notice, std::nullopt);
   }
 }
 
-void FieldDaemon::open_datagram(ByteView datagram) {
+void FieldDaemon::open_datagram(ByteView datagram, std::optional<TimePoint> received_at) {
   ReceivedMessage other;
   ReceivedMessage& received = is_event_notice(datagram) ? last_notice_ : other;
   if (const auto cause = authenticator_.open(datagram, received)) {
     node_.count_drop(*cause);
     return;
   }
-  node_.handle_message(received, read_monotonic_clock());
+  const ClockReading clocks = read_clocks();
+  discount_queue_time(received.message, clocks.wall - received_at.value_or(clocks.wall));
+  node_.handle_message(received, clocks.monotonic);
   execute_actions();
 }
 
@@ -242,7 +245,8 @@ void FieldDaemon::announce_configuration() {
 }
 
 // A hold waits for the reports that arrive within it. Ending it before they are read would put a
-// substation that was stalled on another version than the others.
+// substation that was stalled on another version than the others. Likewise, a breaker has failed
+// only if no queued position shows it open.
 ClockReading FieldDaemon::read_queued_input() {
   // Such a trip is late anyway, and what stalled this process can have stalled the host's network.
   if (wake_up_delay_ > timing::trip_deadline - timing::arrival_bound) {
@@ -266,7 +270,8 @@ void FieldDaemon::handle_timers() {
     handle_deferred_notices();
   }
   if (monotonic >= node_.get_deadline()) {
-    const ClockReading clocks = node_.is_hold_due(monotonic) ? read_queued_input() : read_clocks();
+    const ClockReading clocks =
+        config_.node.role == Role::substation ? read_queued_input() : read_clocks();
     monotonic = clocks.monotonic;
     node_.handle_timer(clocks);
     execute_actions();

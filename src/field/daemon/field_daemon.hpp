@@ -41,7 +41,8 @@ class FieldDaemon {
   bool screen_fragment(ByteView datagram);
   void handle_deferred_notices();
   void open_unless_redundant(ByteView notice);
-  void open_datagram(ByteView datagram);
+  /// received_at is the kernel's timestamp.
+  void open_datagram(ByteView datagram, std::optional<TimePoint> received_at);
   void handle_station_messages(std::span<const StationMessage> messages);
   void handle_signal(int signal);
   void announce_configuration();

@@ -18,7 +18,7 @@ struct FieldDaemonParameters {
   static constexpr Duration counters_interval = 5s;
   /// Between two checks of the protection paths.
   static constexpr Duration path_check_interval = 1s;
-  /// After a stall, queued input is read for this long before a hold ends.
+  /// After a stall, queued input is read for this long before a substation's timers run.
   static constexpr Duration stall_recovery_time = 10ms;
 
   // path_meter

@@ -104,8 +104,12 @@ void EventBroadcaster::update_targets(Broadcast& broadcast, const EventLog& even
   const auto [targets, has_top_up, units] =
       list_targets(events, prefix, *table->content, tables.make_table_finder());
   broadcast.bitmaps = encode_target_bitmaps(prefix.table.version, targets, max_bitmap_size);
+  const bool is_in_doubt =
+      TargetSelector().is_relief_in_doubt(table->content->common, prefix.events);
   for (TargetBitmap& bitmap : broadcast.bitmaps) {
     bitmap.has_top_up = has_top_up;
+    bitmap.doubtful_event_count =
+        static_cast<std::uint16_t>(is_in_doubt ? prefix.events.size() : 0);
   }
   if (!has_multicast_) {
     broadcast.unicast_targets = {targets, list_likely_feeders(*table->content, prefix.events)};

@@ -24,6 +24,22 @@ bool EventStamper::may_be_retired(const CachedTable& table, TimePoint started_at
          !lease_holder_.is_latest_version(table.id.version, time);
 }
 
+const CachedTable* EventStamper::find_table_at_sending(const EventRecord& event,
+                                                       const TableStore& tables,
+                                                       TimePoint started_at,
+                                                       TimePoint sent_at) const {
+  if (sent_at + timing::get_settings().max_delay <= event.detected_at + timing::arrival_bound) {
+    return nullptr;
+  }
+  // An expired report trips nothing, and its replacement is sized by the table that was in force.
+  const bool is_live = sent_at < event.detected_at + timing::event_life;
+  const CachedTable* const table = tables.find_usable(is_live ? sent_at : event.detected_at);
+  return table != nullptr && table->header.format_level >= FormatLevel::level_2 &&
+                 !is_covered(table->id, event) && !may_be_retired(*table, started_at, sent_at)
+             ? table
+             : nullptr;
+}
+
 EventRecord EventStamper::stamp(const Detection& detection, const TableStore& tables,
                                 TimePoint started_at, TimePoint sent_at,
                                 bool may_name_table) const {
@@ -37,7 +53,7 @@ EventRecord EventStamper::stamp(const Detection& detection, const TableStore& ta
   if (detection.is_power_disputed) {
     event.hold += disputed_report_delay;
   }
-  const CachedTable* const table = tables.find_usable(detection.detected_at);
+  const CachedTable* table = tables.find_usable(detection.detected_at);
   // Other sites do not wait for a retired table, so it must not become their version.
   if (table == nullptr || !may_name_table ||
       may_be_retired(*table, started_at, detection.detected_at)) {
@@ -52,10 +68,19 @@ EventRecord EventStamper::stamp(const Detection& detection, const TableStore& ta
     }
     return event;
   }
+  if (const CachedTable* const current =
+          find_table_at_sending(event, tables, started_at, sent_at)) {
+    table = current;
+    event.send_delay = sent_at - event.detected_at;
+  }
   event.table = table->id;
   if (!detection.is_power_disputed) {
     const std::uint16_t candidate_mask = lease_holder_.shorten_hold(event, sent_at);
     event.candidate_mask = table->header.format_level != FormatLevel::level_0 ? candidate_mask : 0;
+  }
+  // No event can have overtaken it on another version.
+  if (event.hold == Duration{}) {
+    event.send_delay = {};
   }
   // Relays that disagree on the value can still agree that the loss is smaller than the table's.
   if (const auto& rules = table->content->common.contingencies;

@@ -45,7 +45,7 @@ std::uint16_t LeaseHolder::shorten_hold(EventRecord& event, TimePoint sent_at) c
   }
   if (unanimous_since <= sent_at && is_latest_version(named->version, sent_at)) {
     event.hold = std::clamp(unanimous_since + timing::arrival_bound - event.detected_at, Duration{},
-                            timing::arrival_bound);
+                            event.send_delay + timing::arrival_bound);
   }
   // The partner's report can win until this one is released.
   const TimePoint released_at = event.detected_at + event.hold;

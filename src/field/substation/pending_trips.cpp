@@ -57,7 +57,8 @@ std::optional<TripOutcome> PendingTrips::check_outcome(PendingTrip& pending,
     return std::nullopt;
   }
   pending.provisional_until = {};
-  pending.check_at = no_deadline;
+  const bool is_check_late =
+      now - std::exchange(pending.check_at, no_deadline) > SubstationParameters::max_timer_delay;
   if (pending.trip.is_blocked()) {
     return TripOutcome::blocked;
   }
@@ -67,7 +68,12 @@ std::optional<TripOutcome> PendingTrips::check_outcome(PendingTrip& pending,
   if (pending.has_opened || position == EarlierPosition::open) {
     return TripOutcome::tripped;
   }
-  if (const TimePoint timeout_at = pending.trip.record.commanded_at + opening_timeout_;
+  const TimePoint commanded_at = pending.trip.record.commanded_at;
+  // The stall can have delayed a live command, or its repeats, so the timeout starts again.
+  if (pending.timeout_extension == Duration{} && is_check_late && now < pending.expires_at) {
+    pending.timeout_extension = now - commanded_at;
+  }
+  if (const TimePoint timeout_at = commanded_at + opening_timeout_ + pending.timeout_extension;
       now < timeout_at) {
     pending.check_at = timeout_at;
     return std::nullopt;

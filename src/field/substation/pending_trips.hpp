@@ -27,6 +27,8 @@ struct PendingTrip {
   bool is_restored = false;
   /// Until then the record's version can change.
   TimePoint provisional_until{};
+  /// Added to the opening timeout once, if the substation was stalled when that ended.
+  Duration timeout_extension{};
 };
 
 /// The trip commands of one breaker, of a feeder or a unit, until each has its final outcome.

@@ -107,6 +107,8 @@ struct SubstationParameters {
 
   /// A blocked trip has no position to wait for. This lets one confirmation carry an event's trips.
   static constexpr Duration blocked_report_delay = 1ms;
+  /// A check that is later than this shows that the substation was stalled.
+  static constexpr Duration max_timer_delay = 15ms;
 
   // quota_replacer
 

@@ -17,13 +17,26 @@ namespace ras {
 namespace {
 
 /// Events whose lives overlap share one command, and a test must not replace a real one.
-bool is_commanded(const EventRecord& event, const std::optional<CommandedTrip>& last_trip,
+bool is_commanded(const EventRecord& event, std::optional<TimePoint> last_event_at,
                   TimePoint last_command_at, TimePoint now) {
-  return event.id.is_test
-             ? now < last_command_at + timing::event_life
-             : last_trip && last_trip->event &&
-                   std::chrono::abs(event.detected_at - last_trip->event->detected_at) <
-                       timing::event_life;
+  return event.id.is_test ? now < last_command_at + timing::event_life
+                          : last_event_at && std::chrono::abs(event.detected_at - *last_event_at) <
+                                                 timing::event_life;
+}
+
+/// Takes the date of the event that last_trip names, unless last_event_at is of a later, live one.
+void record_event_time(const std::optional<CommandedTrip>& last_trip, TimePoint now,
+                       std::optional<TimePoint>& last_event_at) {
+  if (last_trip && last_trip->event &&
+      !(last_event_at && *last_event_at > last_trip->event->detected_at &&
+        std::chrono::abs(now - *last_event_at) < timing::event_life)) {
+    last_event_at = last_trip->event->detected_at;
+  }
+}
+
+template <typename Id>
+std::size_t find_index(std::span<const Id> sorted_ids, Id id) {
+  return std::ranges::lower_bound(sorted_ids, id) - sorted_ids.begin();
 }
 
 BreakerCommand make_trip_command(ActuatorId actuator, const EventRecord& event, Version version) {
@@ -39,7 +52,11 @@ BreakerCommand make_trip_command(ActuatorId actuator, const EventRecord& event, 
 
 TripEngine::TripEngine(const SubstationContext& context, DefaultEngine& local_default,
                        QuotaReplacer& quota_replacer)
-    : context_(context), local_default_(local_default), quota_replacer_(quota_replacer) {
+    : context_(context),
+      local_default_(local_default),
+      quota_replacer_(quota_replacer),
+      feeder_event_times_(context.breakers.get_feeders().size()),
+      unit_event_times_(context.units.get_units().size()) {
   context.outputs.reserve_commands(context.breakers.get_feeders().size() +
                                    context.units.get_units().size());
   unit_selection_.reserve(context.units.get_units().size());
@@ -96,7 +113,7 @@ void TripEngine::add_notice(const EventNotice& notice, TimePoint now) {
   }
   live.bitmap = notice.targets;
   for (const FeederId feeder : decode_target_bitmap(notice.targets)) {
-    const std::pair target(notice.targets.version, feeder);
+    const BitmapFeeder target{notice.targets.version, feeder, notice.targets.doubtful_event_count};
     if (context_.breakers.has_feeder(feeder) &&
         std::ranges::count(live.bitmap_feeders, target) == 0) {
       live.bitmap_feeders.push_back(target);
@@ -147,9 +164,9 @@ bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool 
     return false;
   }
   const EventPrefix prefix = context_.events.find_prefix(event);
-  // A late report of an earlier loss can still change the version, but the trips have been made.
+  // The report of an expired loss can still change the version, but the trips have been made.
   if (live.used_version != default_version && live.used_version != prefix.table.version &&
-      now > event.detected_at + timing::trip_deadline) {
+      now > get_version_time(event) + get_max_timely_delay()) {
     return false;
   }
   const CachedTable* const table = context_.tables.find(prefix.table);
@@ -199,9 +216,7 @@ bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool 
     select_units(prefix, *table);
     if (!(selection_.empty() && unit_selection_.empty()) &&
         selector_.is_relief_in_doubt(table->content->common, prefix.events) &&
-        is_held_until(context_.clock.get_release_time(
-                          {.detected_at = event.detected_at, .hold = timing::arrival_bound}, now),
-                      now)) {
+        awaits_earlier_events(event, now)) {
       return false;
     }
     command_units(event, prefix.table.version, now);
@@ -210,7 +225,7 @@ bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool 
     append_top_up(live, prefix, *table);
     live.used_version = prefix.table.version;
   } else {
-    append_bitmap_feeders(live, prefix.table, now);
+    append_bitmap_feeders(live, prefix, now);
   }
   command_selection(event, prefix.table.version, now);
   local_default_.record_loss(event, now);
@@ -255,7 +270,7 @@ bool TripEngine::yields_to_version(LiveEvent& live, const EventRecord& event, Ve
                                    TimePoint now) {
   if (version == default_version || event.table.version != version ||
       !local_default_.exceeds_headroom(event) ||
-      std::ranges::count(std::views::keys(live.bitmap_feeders), version) > 0) {
+      std::ranges::count(live.bitmap_feeders, version, &BitmapFeeder::version) > 0) {
     return false;
   }
   // A time that is wrong must not extend the wait, and a notice that is late must not skip it.
@@ -274,11 +289,24 @@ bool TripEngine::yields_to_version(LiveEvent& live, const EventRecord& event, Ve
   return live.is_done;
 }
 
+bool TripEngine::awaits_earlier_events(const EventRecord& event, TimePoint now) {
+  return is_held_until(context_.clock.get_release_time(
+                           {.detected_at = event.detected_at, .hold = timing::arrival_bound}, now),
+                       now);
+}
+
+// A report that was sent after the last event cannot change its version.
+TimePoint TripEngine::get_release_time(const EventRecord& other, const EventPrefix& prefix,
+                                       TimePoint now) const {
+  return get_version_time(other) > get_version_time(prefix.events.back())
+             ? now
+             : context_.clock.get_release_time(other, now);
+}
+
 bool TripEngine::is_held(const EventPrefix& prefix, TimePoint now) {
   TimePoint held_until{};
   for (const EventRecord& event : prefix.events) {
-    if (const TimePoint release_at = context_.clock.get_release_time(event, now);
-        release_at != now) {
+    if (const TimePoint release_at = get_release_time(event, prefix, now); release_at != now) {
       held_until = std::max(held_until, release_at);
     }
   }
@@ -295,7 +323,7 @@ bool TripEngine::is_held_until(TimePoint release_at, TimePoint now) {
 
 void TripEngine::command_early_targets(LiveEvent& live, const EventPrefix& prefix, TimePoint now) {
   const auto first_held = std::ranges::find_if(prefix.events, [&](const EventRecord& event) {
-    const TimePoint release_at = context_.clock.get_release_time(event, now);
+    const TimePoint release_at = get_release_time(event, prefix, now);
     return release_at != now && release_at > holds_ended_at_;
   });
   early_targets_.select_targets(context_.events, prefix, {first_held, prefix.events.end()},
@@ -361,19 +389,28 @@ void TripEngine::append_top_up(const LiveEvent& live, const EventPrefix& prefix,
   }
   if (live.bitmap.has_top_up) {
     std::ranges::copy_if(entry_, std::back_inserter(selection_), [&](FeederId feeder) {
-      return std::ranges::count(live.bitmap_feeders, std::pair(table.id.version, feeder)) > 0 &&
+      const auto is_listed = [&](const BitmapFeeder& listed) {
+        return listed.version == table.id.version && listed.feeder == feeder;
+      };
+      return std::ranges::any_of(live.bitmap_feeders, is_listed) &&
              std::ranges::count(selection_, feeder) == 0;
     });
   }
 }
 
-void TripEngine::append_bitmap_feeders(const LiveEvent& live, const TableId& table, TimePoint now) {
+void TripEngine::append_bitmap_feeders(const LiveEvent& live, const EventPrefix& prefix,
+                                       TimePoint now) {
+  const TableId& table = prefix.table;
   if (!may_have_missed_table(context_.tables, table, now) &&
       !context_.table_receiver.is_certified(table)) {
     return;
   }
-  for (const auto& [version, feeder] : live.bitmap_feeders) {
-    if (version == table.version && is_known_sheddable(context_.tables, local_default_, feeder)) {
+  for (const auto& [version, feeder, doubtful_event_count] : live.bitmap_feeders) {
+    // Relief in doubt counts only if its sender knew every event that can withhold it.
+    if (version == table.version && is_known_sheddable(context_.tables, local_default_, feeder) &&
+        std::ranges::count(selection_, feeder) == 0 &&
+        (doubtful_event_count == 0 || (doubtful_event_count >= prefix.events.size() &&
+                                       !awaits_earlier_events(prefix.events.back(), now)))) {
       selection_.push_back(feeder);
     }
   }
@@ -429,8 +466,9 @@ void TripEngine::command_selection(const EventRecord& event, Version version, Ti
   context_.selections.record_selection(event, version, selection_, now);
   BreakerBank& breakers = context_.breakers;
   for (const FeederId feeder : selection_) {
-    if (is_commanded(event, breakers.get_last_trip(feeder), breakers.get_last_command_time(feeder),
-                     now)) {
+    auto& last_event_at = feeder_event_times_[find_index(breakers.get_feeders(), feeder)];
+    record_event_time(breakers.get_last_trip(feeder), now, last_event_at);
+    if (is_commanded(event, last_event_at, breakers.get_last_command_time(feeder), now)) {
       if (!is_provisional && !event.id.is_test && version != default_version) {
         breakers.confirm_version(feeder, version, now);
       }
@@ -441,6 +479,7 @@ void TripEngine::command_selection(const EventRecord& event, Version version, Ti
       command_test(command, event, breakers.get_load_mw(feeder), now);
     } else {
       breakers.trip(command, event, now, context_.outputs, is_provisional);
+      record_event_time(breakers.get_last_trip(feeder), now, last_event_at);
     }
   }
 }
@@ -461,7 +500,9 @@ void TripEngine::command_units(const EventRecord& event, Version version, TimePo
   context_.selections.record_units(event, version, unit_selection_, now);
   UnitBank& units = context_.units;
   for (const UnitId unit : unit_selection_) {
-    if (is_commanded(event, units.get_last_trip(unit), units.get_last_command_time(unit), now)) {
+    auto& last_event_at = unit_event_times_[find_index<UnitId>(units.get_units(), unit)];
+    record_event_time(units.get_last_trip(unit), now, last_event_at);
+    if (is_commanded(event, last_event_at, units.get_last_command_time(unit), now)) {
       if (!is_provisional && !event.id.is_test) {
         units.confirm_version(unit, version, now);
       }
@@ -472,6 +513,7 @@ void TripEngine::command_units(const EventRecord& event, Version version, TimePo
       command_test(command, event, units.get_output_mw(unit), now);
     } else {
       units.trip(command, event, now, context_.outputs, is_provisional);
+      record_event_time(units.get_last_trip(unit), now, last_event_at);
     }
   }
 }

@@ -34,10 +34,19 @@ class TripEngine {
   TimePoint get_deadline() const { return release_at_; }
 
  private:
+  /// A feeder with the members of its TargetBitmap.
+  struct BitmapFeeder {
+    Version version = default_version;
+    FeederId feeder = 0;
+    std::uint16_t doubtful_event_count = 0;
+
+    bool operator==(const BitmapFeeder&) const = default;
+  };
+
   struct LiveEvent {
     EventRecord report;
-    /// This substation's feeders in the senders' bitmaps, each with its version.
-    std::vector<std::pair<Version, FeederId>> bitmap_feeders;
+    /// This substation's feeders in the senders' bitmaps.
+    std::vector<BitmapFeeder> bitmap_feeders;
     /// The last one that was decoded.
     TargetBitmap bitmap;
     /// A test, or an event on the local default, is evaluated only once.
@@ -71,6 +80,11 @@ class TripEngine {
   /// Schedules the release if it returns true.
   bool is_held(const EventPrefix& prefix, TimePoint now);
   bool is_held_until(TimePoint release_at, TimePoint now);
+  /// Whether an earlier event, which could withhold the event's relief, can still be in flight.
+  bool awaits_earlier_events(const EventRecord& event, TimePoint now);
+  /// When other, a member of the prefix, stops holding its last event; now if it does not.
+  TimePoint get_release_time(const EventRecord& other, const EventPrefix& prefix,
+                             TimePoint now) const;
 
   /// Commands what every candidate version selects for the prefix's last event, which is held.
   void command_early_targets(LiveEvent& live, const EventPrefix& prefix, TimePoint now);
@@ -80,7 +94,7 @@ class TripEngine {
                            TimePoint now);
   void append_top_up(const LiveEvent& live, const EventPrefix& prefix, const CachedTable& table);
   /// For a substation that lacks the table.
-  void append_bitmap_feeders(const LiveEvent& live, const TableId& table, TimePoint now);
+  void append_bitmap_feeders(const LiveEvent& live, const EventPrefix& prefix, TimePoint now);
   void append_undone_trips(const EventPrefix& prefix);
   void append_reclosed_feeders(const CachedTable& table, ContingencyId contingency);
   /// While is_provisional, a later call for the same feeders can state another version.
@@ -97,6 +111,10 @@ class TripEngine {
   DefaultEngine& local_default_;
   QuotaReplacer& quota_replacer_;
   std::vector<LiveEvent> live_events_;
+  /// Parallel to the banks' feeders and units: the date of the last event that has commanded each.
+  /// A bank's last trip cannot tell, since any other command replaces it.
+  std::vector<std::optional<TimePoint>> feeder_event_times_;
+  std::vector<std::optional<TimePoint>> unit_event_times_;
   TimePoint holds_ended_at_{};
   TimePoint release_at_ = no_deadline;
 

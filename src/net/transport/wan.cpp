@@ -24,7 +24,7 @@ UdpOptions make_options(TrafficClass traffic_class, bool is_received) {
   return {.dscp = dscp_values[static_cast<std::size_t>(traffic_class)],
           .receive_buffer_bytes = is_received ? receive_buffer_bytes : 0,
           .send_buffer_bytes = buffer_bytes,
-          .has_timestamps = is_received && traffic_class != TrafficClass::control,
+          .has_timestamps = is_received,
           .has_receive_offload = is_received};
 }
 

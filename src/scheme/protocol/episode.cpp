@@ -25,17 +25,20 @@ auto get_report_rank(const EventRecord& report) {
                        timing::table_life);
   const Duration margin = timing::arrival_bound - timing::get_settings().max_delay;
   const Duration penalty = margin * table_age.count() / timing::table_retention.count();
-  return std::tuple(report.detected_at + report.hold + penalty, report.detected_at,
-                    ~report.table.version, report.id, report.power_kw, report.remaining_kw,
-                    !report.witness_kw, report.witness_kw, report.default_start,
-                    ~report.manual_shed_kw, !report.commanded_by, report.commanded_by,
-                    report.candidate_mask);
+  // Substations can have acted on the partner of a late report, however short its own hold.
+  const Duration hold = report.send_delay > Duration{}
+                            ? std::max(report.hold, report.send_delay + timing::arrival_bound)
+                            : report.hold;
+  return std::tuple(report.detected_at + hold + penalty, report.detected_at, ~report.table.version,
+                    report.id, report.power_kw, report.remaining_kw, !report.witness_kw,
+                    report.witness_kw, report.default_start, ~report.manual_shed_kw,
+                    !report.commanded_by, report.commanded_by, report.candidate_mask);
 }
 
 /// Whether the report had expired when it was sent, and its partner's can still be in flight. It
 /// has tripped nothing, but it chooses the version of later events.
 bool is_newly_sent_after_expiry(const EventRecord& report, TimePoint now) {
-  const Duration send_delay = report.hold - timing::arrival_bound;
+  const Duration send_delay = std::max(report.send_delay, report.hold - timing::arrival_bound);
   return send_delay >= timing::event_life &&
          now <= report.detected_at + send_delay + timing::event_life;
 }
@@ -78,8 +81,26 @@ bool EventLog::would_change(const EventRecord& report, TimePoint now) const {
   return known == nullptr ||
          (is_preferred(report) &&
           (now <= std::min(report.detected_at, known->detected_at) + timing::trip_deadline ||
+           (known->send_delay > Duration{} && now <= known->detected_at + known->hold) ||
            is_newly_sent_after_expiry(*known, now) ||
            (report.table == known->table && is_same_loss(report, *known))));
+}
+
+void EventLog::record_arrival(const EventRecord& report, TimePoint received_at) {
+  const TimePoint version_time = get_version_time(report);
+  if (report.id.is_test || received_at <= version_time + get_max_timely_delay() ||
+      received_at >= report.detected_at + timing_.event_life || find_loss(report) != nullptr) {
+    return;
+  }
+  const auto has_overtaken = [&](const EventRecord& other) {
+    return !other.is_disarmed && get_version_time(other) >= version_time &&
+           other.detected_at + other.hold < received_at;
+  };
+  if (std::ranges::any_of(find_events_since(report.detected_at - timing_.event_life),
+                          has_overtaken)) {
+    late_arrivals_[late_arrival_count_++ % late_arrivals_.size()] = {
+        report.id.contingency, report.detected_at, received_at};
+  }
 }
 
 void EventLog::add_report(const EventRecord& report, TimePoint now) {
@@ -126,15 +147,27 @@ TableId EventLog::get_named_table(const EventRecord& event) const {
   return event.table.version != default_version ? event.table : find_own_table_(event.detected_at);
 }
 
+std::pair<TimePoint, EventId> EventLog::get_version_order(const EventRecord& event) const {
+  for (const LateArrival& arrival :
+       std::span(late_arrivals_).first(std::min(late_arrival_count_, late_arrivals_.size()))) {
+    if (arrival.contingency == event.id.contingency &&
+        std::chrono::abs(arrival.detected_at - event.detected_at) <= timing::arrival_bound) {
+      return {arrival.received_at, event.id};
+    }
+  }
+  return {get_version_time(event), event.id};
+}
+
 TableId EventLog::choose_table(const EventRecord& event) const {
+  const auto order = get_version_order(event);
   const auto is_usable = [&](const TableId& id) {
     return is_within_life(id, event.detected_at, timing_.table_life);
   };
-  auto earlier_events = find_events_since(event.detected_at - timing_.table_life) |
-                        std::views::filter([&](const EventRecord& other) {
-                          return !event.id.is_test && !other.is_disarmed &&
-                                 get_detection_order(other) < get_detection_order(event);
-                        });
+  auto earlier_events =
+      find_events_since(event.detected_at - timing_.table_life) |
+      std::views::filter([&](const EventRecord& other) {
+        return !event.id.is_test && !other.is_disarmed && get_version_order(other) < order;
+      });
   TableId newest = get_named_table(event);
   for (const EventRecord& earlier : earlier_events) {
     newest = is_usable(earlier.table) ? std::max(newest, earlier.table) : newest;
@@ -147,20 +180,27 @@ TableId EventLog::choose_table(const EventRecord& event) const {
   TimePoint overlap_from = event.detected_at;
   for (const EventRecord& earlier : earlier_events | std::views::reverse) {
     if (earlier.detected_at + timing_.event_life > overlap_from) {
-      overlap_from = earlier.detected_at;
+      overlap_from = std::min(overlap_from, earlier.detected_at);
     }
   }
   const EventRecord* last_covered = nullptr;
+  TableId chosen = newest;
+  auto chosen_order = order;
   for (const EventRecord& earlier : earlier_events) {
+    if (earlier.detected_at > chosen_order.first) {
+      break;
+    }
     const TableId table =
         earlier.detected_at >= overlap_from ? get_named_table(earlier) : earlier.table;
     if (is_covered(newest, earlier)) {
       last_covered = &earlier;
-    } else if (is_usable(table) && (last_covered == nullptr || is_covered(table, *last_covered))) {
-      return table;
+    } else if (is_usable(table) && (last_covered == nullptr || is_covered(table, *last_covered)) &&
+               get_version_order(earlier) < chosen_order) {
+      chosen = table;
+      chosen_order = get_version_order(earlier);
     }
   }
-  return newest;
+  return chosen;
 }
 
 EventPrefix EventLog::find_prefix(const EventRecord& event) const {

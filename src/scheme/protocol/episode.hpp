@@ -10,7 +10,12 @@
 //
 // The result depends on the set of reports, never on their order of arrival. EventRecord::hold
 // delays action until the reports that matter have arrived: see models/episode_version.pml.
+//
+// No hold waits for a late report, so it must not change the version of the events that overtook
+// it. For the choice of version alone, it counts as detected when it was sent. If the network has
+// delayed it until after their trips, it counts as detected on its arrival.
 
+#include <array>
 #include <functional>
 
 #include "scheme/protocol/messages.hpp"
@@ -34,6 +39,17 @@ bool is_within_life(const TableId& table, TimePoint time, Duration life = timing
 /// Whether two reports are of one contingency and one StepKind within timing::loss_window, or of
 /// one test.
 bool is_same_loss(const EventRecord& first, const EventRecord& second);
+
+/// When the event counts as detected in the choice of version.
+inline TimePoint get_version_time(const EventRecord& event) {
+  return event.detected_at + std::max(event.send_delay, Duration{});
+}
+
+/// A report that arrives later than this after get_version_time can only be its last repeat. So it
+/// is late at every node, unless the nodes that had it have relayed it.
+inline Duration get_max_timely_delay() {
+  return timing::arrival_bound + 40ms;
+}
 
 /// Whether every node prefers report to other, which is of the same loss or test.
 bool outranks_report(const EventRecord& report, const EventRecord& other);
@@ -67,6 +83,9 @@ class EventLog {
   /// The same, but a report that arrives after the trip deadline changes no table: the trips have
   /// been made, unless the known report was itself sent too late for any.
   bool would_change(const EventRecord& report, TimePoint now) const;
+  /// Call it before a report from a notice is added. If that is the first of a live loss, is not
+  /// timely, and later events had been released by received_at, the loss takes their version.
+  void record_arrival(const EventRecord& report, TimePoint received_at);
   /// Inserts a report that is not a test, if would_change holds.
   void add_report(const EventRecord& report, TimePoint now);
   /// Inserts the report, in place of any other of its loss.
@@ -91,11 +110,22 @@ class EventLog {
   }
 
  private:
+  struct LateArrival {
+    ContingencyId contingency{};
+    TimePoint detected_at{};
+    TimePoint received_at{};
+  };
+
   TableId get_named_table(const EventRecord& event) const;
+  /// get_version_time, or the time of a late arrival.
+  std::pair<TimePoint, EventId> get_version_order(const EventRecord& event) const;
 
   TableLookup find_own_table_;
   EpisodeTiming timing_;
   std::vector<EventRecord> events_;
+  /// A ring, so that the trip path allocates nothing.
+  std::array<LateArrival, 8> late_arrivals_{};
+  std::size_t late_arrival_count_ = 0;
 };
 
 }  // namespace ras

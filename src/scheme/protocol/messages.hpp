@@ -109,13 +109,18 @@ struct EventRecord {
   /// From format level 1, in a report with a hold: a bit for each version that can win, as
   /// get_candidate_bit of protocol/lease.hpp has it. 0 if they are not known.
   std::uint16_t candidate_mask = 0;
+  /// From format level 2, in a held report that was sent too late to arrive within
+  /// timing::arrival_bound: the time from its detection until then. Its table, its hold and its
+  /// rank are those of an event that was detected at the sending.
+  Duration send_delay{};
   /// Not stored or compared, and sent only beside the records of a notice or a LossHistory. Absent
   /// in a record that was sent under KeyScheme::shared.
   std::optional<ReportOrigin> origin;
 
   RAS_FIELDS(id, detected_at, table, stored_episode_start, hold, removed_field,
              stored_standing_contingencies, power_kw, max_clock_lead, is_disarmed, clock_correction,
-             remaining_kw, witness_kw, default_start, manual_shed_kw, commanded_by, candidate_mask)
+             remaining_kw, witness_kw, default_start, manual_shed_kw, commanded_by, candidate_mask,
+             send_delay)
   bool operator==(const EventRecord& other) const { return tie_fields() == other.tie_fields(); }
 };
 
@@ -128,9 +133,12 @@ struct TargetBitmap {
   Bytes bits;
   /// It has feeders that one zone's section does not give: see protocol/handover.hpp.
   bool has_top_up = false;
+  /// If an event in flight can withhold this relief: the number of open events, with this one, from
+  /// which the sender has computed it. Otherwise 0.
+  std::uint16_t doubtful_event_count = 0;
 
   bool operator==(const TargetBitmap&) const = default;
-  RAS_FIELDS(version, first_feeder, bits, has_top_up)
+  RAS_FIELDS(version, first_feeder, bits, has_top_up, doubtful_event_count)
 };
 
 /// Detector to everyone; also controller to an unconfirmed substation, as a second path.
@@ -146,6 +154,8 @@ struct EventNotice {
   /// The element's power before a possible fault, if it differs from event.power_kw. A degraded
   /// substation sizes a line's relief by it.
   std::optional<std::int32_t> pre_fault_kw;
+  /// Not sent: how long the notice has waited at its recipient. See protocol/queue_time.hpp.
+  Duration queue_time{};
 
   RAS_FIELDS(event, episode, targets, pre_fault_kw)
 };

@@ -21,6 +21,9 @@ constexpr int slew_divisor = 2000;
 constexpr Duration suspect_duration = 10s;
 /// More than two rounds of a field node's requests. Only a later reply expires an exchange.
 constexpr Duration exchange_life = 20s;
+/// A path that stays slower is believed once it has been so for this multiple of the difference.
+/// Two clocks that slew apart for that long cover the same difference.
+constexpr int route_change_factor = slew_divisor / 2;
 constexpr std::size_t max_exchange_count = 64;
 /// One node that has just started may share the controllers' error, and a trip takes two nodes.
 constexpr std::ptrdiff_t min_wall_vote_count = 2;
@@ -31,6 +34,10 @@ constexpr Duration command_margin = 3ms;
 
 Bounds intersect_bounds(const Bounds& first, const Bounds& second) {
   return {std::max(first.lower, second.lower), std::min(first.upper, second.upper)};
+}
+
+Duration get_round_trip(const Bounds& bounds) {
+  return bounds.upper - bounds.lower;
 }
 
 bool contains_offset(const Bounds& bounds, Duration offset) {
@@ -88,7 +95,8 @@ Duration NodeClock::handle_reply(NodeId sender, const TimeReply& reply, Duration
   }
   const Duration time = reply.sender_time.time_since_epoch();
   const Bounds measured{time - monotonic, time - reply.time_request};
-  Bounds filtered = measured;
+  Exchange latest{sender, reply, measured, measured, measured, monotonic};
+  const Bounds& filtered = latest.filtered;
   const auto previous = std::ranges::find_if(exchanges_, [&](const Exchange& exchange) {
     return exchange.sender == sender && exchange.reply.plane == reply.plane;
   });
@@ -97,7 +105,16 @@ Duration NodeClock::handle_reply(NodeId sender, const TimeReply& reply, Duration
       return {};
     }
     const Bounds common = intersect_bounds(measured, previous->measured);
-    filtered = common.lower <= common.upper ? common : measured;
+    latest.unqueued = latest.filtered = common.lower <= common.upper ? common : measured;
+    // A slower round trip that contains the earlier one says nothing new about the clock.
+    if (const Bounds& earlier = previous->unqueued;
+        measured.lower <= earlier.lower + tolerance &&
+        earlier.upper <= measured.upper + tolerance &&
+        get_round_trip(measured) - get_round_trip(earlier) >
+            2 * tolerance + (monotonic - previous->unqueued_at) / route_change_factor) {
+      latest.unqueued = earlier;
+      latest.unqueued_at = previous->unqueued_at;
+    }
     exchanges_.erase(previous);
   } else if (exchanges_.size() == max_exchange_count) {
     exchanges_.erase(exchanges_.begin());
@@ -108,7 +125,7 @@ Duration NodeClock::handle_reply(NodeId sender, const TimeReply& reply, Duration
     return exchange.reply.time_request < monotonic - exchange_life ||
            (exchange.sender == sender && common.lower > common.upper + tolerance);
   });
-  exchanges_.push_back({sender, reply, measured, filtered});
+  exchanges_.push_back(latest);
   if (sender.role != Role::controller && !first_field_reply_at_) {
     first_field_reply_at_ = monotonic;
   }
@@ -137,11 +154,12 @@ std::vector<Bounds> NodeClock::collect_votes(Function get_bounds) const {
 
 std::vector<Bounds> NodeClock::collect_time_votes(bool includes_field) const {
   return collect_votes([&](const Exchange& exchange) -> std::optional<Bounds> {
-    const auto& [sender, reply, measured, filtered] = exchange;
-    if (!reply.is_confirmed || (sender.role != Role::controller && !includes_field)) {
+    const TimeReply& reply = exchange.reply;
+    if (!reply.is_confirmed || (exchange.sender.role != Role::controller && !includes_field)) {
       return std::nullopt;
     }
-    return Bounds{filtered.lower - reply.max_error, filtered.upper + reply.max_error};
+    return Bounds{exchange.filtered.lower - reply.max_error,
+                  exchange.filtered.upper + reply.max_error};
   });
 }
 
@@ -232,15 +250,22 @@ void NodeClock::update_expected_bounds() {
            exchange.reply.max_error == 0us;
   });
   std::vector<Bounds> votes = collect_votes([&](const Exchange& exchange) -> std::optional<Bounds> {
-    const Bounds& bounds = exchange.filtered;
+    const Bounds& bounds = exchange.unqueued;
     if ((is_confirmed_ && role_ != Role::controller && exchange.sender.role != Role::controller) ||
         (has_exact_sender && exchange.reply.max_error > 0us)) {
       return std::nullopt;
     }
+    // Only a queue makes a round trip this long, and it can be on either path.
+    if (get_round_trip(bounds) > 2 * (max_delay + tolerance)) {
+      return bounds;
+    }
     return intersect_bounds(bounds, {bounds.upper - max_delay, bounds.lower + max_delay});
   });
   Bounds bounds = std::reduce(votes.begin(), votes.end(), votes.front(), intersect_bounds);
-  if (bounds.lower > bounds.upper + tolerance) {
+  if (get_round_trip(bounds) > 2 * max_delay && !is_estimated_) {
+    // Every round trip was queued, so the clock is trusted as far as none refutes it.
+    bounds.lower = bounds.upper = std::clamp(offset_, bounds.lower, bounds.upper);
+  } else if (bounds.lower > bounds.upper + tolerance) {
     // A sender's time is wrong or a path is too slow, so the tightest bounds cannot be trusted.
     const auto median = votes.begin() + std::ssize(votes) / 2;
     std::ranges::nth_element(votes, median, std::greater(), &Bounds::lower);
@@ -251,7 +276,7 @@ void NodeClock::update_expected_bounds() {
     for (const Exchange& exchange : exchanges_) {
       if (role_ == Role::controller && exchange.sender.role == role_ &&
           exchange.reply.is_confirmed) {
-        bounds.upper = std::max(bounds.upper, exchange.filtered.upper - max_delay);
+        bounds.upper = std::max(bounds.upper, exchange.unqueued.upper - max_delay);
       }
     }
   }
@@ -303,9 +328,12 @@ TimePoint NodeClock::get_release_time(const EventRecord& event, TimePoint now) c
   if (event.hold <= Duration{} || now < event.detected_at - timing::arrival_bound) {
     return now;
   }
-  return event.detected_at +
-         std::min({event.hold, timing::arrival_bound,
-                   timing::trip_deadline - command_margin - get_max_lag(event)});
+  // A late report's deadline counts from its sending, but its hold must end within its life.
+  const Duration send_delay =
+      std::clamp(event.send_delay, Duration{}, timing::event_life - timing::trip_deadline);
+  const Duration max_hold =
+      std::min(timing::arrival_bound, timing::trip_deadline - command_margin - get_max_lag(event));
+  return event.detected_at + std::min(event.hold, send_delay + max_hold);
 }
 
 }  // namespace ras

@@ -67,6 +67,9 @@ class NodeClock {
     Bounds measured;
     /// measured, narrowed by the path's previous round trip to filter out a queueing delay.
     Bounds filtered;
+    /// filtered, as of the path's last round trip that no queue had lengthened.
+    Bounds unqueued;
+    Duration unqueued_at{};
   };
 
   /// One element for each sender: the intersection over its paths of what get_bounds returns.

@@ -99,6 +99,16 @@ void merge_records(const std::vector<Part>& parts, const fs::path& output) {
   if (fs::exists(history.directory / "tables")) {
     fs::copy(history.directory / "tables", output / "tables");
   }
+  // A breaker's command can name a version that no episode has, and that only another host stored.
+  for (const Part& part : parts) {
+    std::error_code ignored;
+    for (const auto& file : fs::directory_iterator(part.directory / "tables", ignored)) {
+      if (file.path().extension() == ".json" && !file.path().stem().string().starts_with("0.")) {
+        fs::create_directories(output / "tables");
+        fs::copy(file, output / "tables", fs::copy_options::skip_existing);
+      }
+    }
+  }
 }
 
 /// Adds a restart for each part that rejoined, and sorts by time.

@@ -46,6 +46,7 @@ class Deployment {
   const AddressPlan& get_plan() const { return emulator_.plan; }
   const EmulatorConfig& get_emulator_config() const { return emulator_; }
   const InitialCredentials& get_credentials() const { return credentials_; }
+  bool has_other_hosts() const { return part_.has_value(); }
   /// Whether this host runs the node. None runs a retired one.
   bool is_local(NodeId node) const {
     return !is_retired(grid_, node) && emulator_.hosts.is_local(get_plan().get_node_number(node));

@@ -180,8 +180,12 @@ void read_back_history(Cluster& cluster, StepPlayer& player) {
       }
     }
   }
-  for (const Version version : cluster.get_tables().keep_only(versions)) {
+  for (const Version version : cluster.get_tables().download_missing(versions)) {
     cluster.add_failure(fmt::format("version {} was used, but no controller serves it", version));
+  }
+  // Another host's breakers can name any version that was alive at a loss.
+  if (!cluster.get_deployment().has_other_hosts()) {
+    cluster.get_tables().keep_only(versions);
   }
 }
 

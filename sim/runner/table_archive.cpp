@@ -69,7 +69,7 @@ void TableArchive::fetch_pushed_table(const TablePush& push) {
 
 void TableArchive::add_push(const TablePush& push) {
   remove_expired_tables(push.pushed_at);
-  // If the queue is full, keep_only fetches the version should an episode use it.
+  // If the queue is full, download_missing fetches the version should an episode use it.
   std::ignore = worker_ && worker_->try_submit([this, push] { fetch_pushed_table(push); });
 }
 
@@ -97,22 +97,27 @@ const FetchedTable& TableArchive::get_active_table(TimePoint now) const {
   return *active;
 }
 
-std::vector<Version> TableArchive::keep_only(const std::set<Version>& versions) {
+std::vector<Version> TableArchive::download_missing(const std::set<Version>& versions) {
   worker_.reset();
-  std::set<std::filesystem::path> kept_paths;
   std::vector<Version> missing_versions;
   for (const Version version : versions) {
-    kept_paths.insert({get_path(version - 1), get_path(version), get_path(version + 1)});
     if (!std::filesystem::exists(get_path(version)) && !download_table(version)) {
       missing_versions.push_back(version);
     }
+  }
+  return missing_versions;
+}
+
+void TableArchive::keep_only(const std::set<Version>& versions) const {
+  std::set<std::filesystem::path> kept_paths;
+  for (const Version version : versions) {
+    kept_paths.insert({get_path(version - 1), get_path(version), get_path(version + 1)});
   }
   for (const auto& file : std::filesystem::directory_iterator(directory_)) {
     if (!kept_paths.contains(file.path()) && !file.path().filename().string().starts_with("0.")) {
       std::filesystem::remove(file.path());
     }
   }
-  return missing_versions;
 }
 
 }  // namespace ras::sim

@@ -27,9 +27,11 @@ class TableArchive {
   const FetchedTable& get_active_table(TimePoint now) const;
   const FetchedTable& get_first_table() const { return *first_table_; }
 
-  /// Leaves exactly these versions, their neighbours and the local defaults in tables/, and returns
-  /// the ones that no controller has. It blocks, and no push may follow.
-  std::vector<Version> keep_only(const std::set<Version>& versions);
+  /// Downloads those of the versions that tables/ lacks, and returns the ones that no controller
+  /// has. It blocks, and no push may follow.
+  std::vector<Version> download_missing(const std::set<Version>& versions);
+  /// Then leaves only these versions, their neighbours and the local defaults in tables/.
+  void keep_only(const std::set<Version>& versions) const;
 
  private:
   struct Entry {

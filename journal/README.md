@@ -150,6 +150,7 @@ The [manual](../README.md#documentation) describes the product of today.
 - [The simulator's cost on public grids](simulator-cost.md)
 - [The scenario runner](scenario-runner.md)
 - [Grids that need the scheme](test-grids.md)
+- [A clock that stops while the host stalls](stall-free-clock.md)
 - [The time of `make test`](test-time.md)
 - [Fuzzing and sanitizers](fuzzing.md)
 

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <cstdlib>
+
 namespace ras::sim {
 namespace {
 
@@ -40,7 +42,9 @@ FaultControl::FaultControl(const fs::path& fault_directory, const fs::path& data
 }
 
 std::vector<std::string> FaultControl::get_environment() const {
-  return {"LD_PRELOAD=" + find_library().string(),
+  // A node's clock offset applies on top of any clock that this process has preloaded.
+  const char* const inherited = std::getenv("LD_PRELOAD");
+  return {fmt::format("LD_PRELOAD={} {}", find_library().string(), inherited ? inherited : ""),
           fmt::format("{}={}", fault_directory_variable, fault_directory_.string()),
           fmt::format("{}={}", data_directory_variable, data_directory_.string())};
 }

@@ -9,33 +9,17 @@ import warnings
 from pathlib import Path
 
 import pytest
-from host_starvation import DeadlineError
+from stall_free_clock import BIN_DIRECTORY, REPOSITORY
 
-REPOSITORY = Path(__file__).resolve().parents[2]
 SCENARIO_DIRECTORY = REPOSITORY / "scenarios"
-BIN_DIRECTORY = Path(os.environ.get("RAS_BIN_DIRECTORY", REPOSITORY / "build/bin")).resolve()
 RAS_SIM = BIN_DIRECTORY / "ras-sim"
 RUN_TIMEOUT_S = 400
 TEST_BED_FAILED = 3
-QUORUM_TIMEOUTS_S = {"has not caught up with a majority": 2, "decided the request in time": 5}
-# A stall can affect a step or a loss from this long before it until this long after it.
-STALL_MARGIN_S = 0.5
-# The audit's rules that only something late or missing violates. All others hold on a starved host.
-TIME_DEPENDENT_RULES = {
-    *("P2 trip deadline", "P2 default deadline", "P3 first report", "P3 final report"),
-    *("P5 lower bound", "P6 tables flow", "P6 degraded flag", "P8 detected loss", "P8 secure grid"),
-    *("P1 mixed alarm", "P5 shortfall alarm", "P8 lost site alarm", "P8 outdated alarm"),
-    *(
-        "P8 secure island",
-        "P8 overload alarm",
-        "P9 withheld relief",
-        "expect limit",
-        "run complete",
-    ),
-    # A stalled plant opens its breakers late, so the loop measures the same deficit again.
-    "P8 frequency loop bound",
-    *("P2 unit deadline", "P5 generation deficit"),
+DEADLINE_RULES = {
+    *("P2 trip deadline", "P2 default deadline", "P2 unit deadline"),
+    *("P3 first report", "P3 final report"),
 }
+ACTIONS_WITHOUT_SIMULATION = {"corrupt_telemetry", "set_telemetry"}
 
 SMALL_GRID = {"substations": 60, "zones": 6, "feeders": 300, "contingencies": 20}
 RATED_TELEMETRY_PER_S = 60000
@@ -76,22 +60,12 @@ def run_ras_sim(*arguments, **options):
     )
 
 
-def wait_until(condition, timeout_s=150, interval=None):
-    """interval is that of the DeadlineError."""
+def wait_until(condition, timeout_s=150, description="the condition"):
     deadline = time.monotonic() + timeout_s
     while not (result := condition()):
-        if time.monotonic() >= deadline:
-            message = f"the condition was still false after {timeout_s} s"
-            raise DeadlineError(message, timeout_s, interval)
+        assert time.monotonic() < deadline, f"waited {timeout_s} s for {description}"
         time.sleep(0.05)
     return result
-
-
-def check_quorum_timeout(status, text):
-    """Raises DeadlineError if the response says that a majority has not answered in time."""
-    for message, timeout_s in QUORUM_TIMEOUTS_S.items():
-        if status == 503 and message in text:
-            raise DeadlineError(text, timeout_s)
 
 
 def list_processes(output_directory):
@@ -135,40 +109,56 @@ class RunRecords:
         return self.find_records("steps", action="trip")
 
 
-def check_safety_rules(summary, output):
-    violated_rules = {name for name, rule in summary["rules"].items() if rule["violated"]}
-    assert violated_rules <= TIME_DEPENDENT_RULES, output
+def list_violated_rules(summary):
+    return [name for name, rule in summary["rules"].items() if rule["violated"]]
 
 
 def run_and_audit(directory, *arguments, check_safety=None, **options):
     """Runs ras-sim once. It must pass its audit in the directory, and check_safety(records).
-    The test is skipped if every violation is a missed deadline that a measured stall covers."""
+    The test is skipped only if every violation is a missed deadline that measured stalls cover."""
     result = run_ras_sim(*arguments, **options)
     output = result.stdout + result.stderr
-    assert "was killed by signal" not in output, output
+    assert result.returncode in (0, TEST_BED_FAILED), output
     assert not list_processes(directory)
-    if not (directory / "summary.json").exists():
-        raise DeadlineError(f"the run did not reach its audit: {output}")
+    # The report is the last thing that ras-sim writes. Without it, ras-sim itself has failed.
+    assert "\nReport: " in result.stdout, output
     records = RunRecords(directory)
-    stalls_ms = [stall["duration_us"] // 1000 for stall in records.find_records("stalls")]
-    output += f"{len(stalls_ms)} stalls; the longest in ms: {sorted(stalls_ms)[-10:]}"
-    check_safety_rules(records.summary, output)
-    has_failed = result.returncode not in (0, TEST_BED_FAILED)
-    # The audit has compared each late result with the stalls on its own path.
-    assert not (has_failed and records.summary["has_only_timing_violations"]), output
     if check_safety:
         check_safety(records)
-    if has_failed:
-        raise DeadlineError(output)
     causes = "; ".join(line for line in output.splitlines() if line.startswith("test bed:"))
     if not records.summary["passed"]:
-        pytest.skip(causes)
+        assert set(list_violated_rules(records.summary)) <= DEADLINE_RULES, output
+        stalls_us = sorted(stall["duration_us"] for stall in records.find_records("stalls"))
+        latencies_ms = [records.summary[f"{name}_latency_ms"]["max"] for name in ("trip", "report")]
+        pytest.skip(
+            f"{os.environ.get('PYTEST_CURRENT_TEST')}: {list_violated_rules(records.summary)}, "
+            f"with the latest trip and report at {latencies_ms} ms; {causes}; "
+            f"the longest of {len(stalls_us)} stalls took {stalls_us[-5:]} us"
+        )
     if result.returncode == TEST_BED_FAILED:
         warnings.warn(f"the audit passed with too little telemetry: {causes}", stacklevel=2)
     return records
 
 
-def run_small_scenario(tmp_path, scenario, check_safety=None):
+def run_simulator(scenario_path, output_directory):
+    command = [BIN_DIRECTORY / "ras-simulate", scenario_path, "-o", output_directory]
+    return subprocess.run(command, capture_output=True, text=True, timeout=RUN_TIMEOUT_S)
+
+
+def check_simulated_shed_bounds(scenario_path, output_directory):
+    """Asserts P5 in virtual time, which no host can disturb."""
+    result = run_simulator(scenario_path, output_directory)
+    assert result.returncode in (0, 1), result.stdout + result.stderr
+    rules = list_violated_rules(RunRecords(output_directory).summary)
+    assert not [rule for rule in rules if rule.startswith("P5")], result.stdout
+
+
+def run_small_scenario(tmp_path, scenario, check_safety=None, has_simulated_test=False):
+    """has_simulated_test says that another test audits the whole scenario in virtual time."""
+    if not has_simulated_test:
+        steps = [s for s in scenario["step"] if s["action"] not in ACTIONS_WITHOUT_SIMULATION]
+        path = write_small_scenario(tmp_path / "simulated.toml", scenario | {"step": steps})
+        check_simulated_shed_bounds(path, tmp_path / "simulated")
     path = write_small_scenario(tmp_path / "scenario.toml", scenario)
     output = tmp_path / "output"
     return run_and_audit(output, "run", path, "-o", output, check_safety=check_safety)
@@ -177,7 +167,6 @@ def run_small_scenario(tmp_path, scenario, check_safety=None):
 def simulate_small_scenario(tmp_path, scenario):
     """As run_small_scenario, in virtual time."""
     path = write_small_scenario(tmp_path / "scenario.toml", scenario)
-    command = [BIN_DIRECTORY / "ras-simulate", path, "-o", tmp_path / "output"]
-    result = subprocess.run(command, capture_output=True, text=True, timeout=RUN_TIMEOUT_S)
+    result = run_simulator(path, tmp_path / "output")
     assert result.returncode == 0, result.stdout + result.stderr
     return RunRecords(tmp_path / "output")

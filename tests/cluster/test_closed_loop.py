@@ -3,6 +3,8 @@
 import pytest
 from cluster_support import load_scenario, simulate_small_scenario
 
+pytestmark = pytest.mark.virtual_time
+
 FIRST_STAGE_HZ = 48.8
 STAGE_DELAY_US = 250_000
 # A line of the small grid whose relief is all in one zone.

@@ -5,7 +5,13 @@ import shutil
 import subprocess
 
 import pytest
-from cluster_support import BIN_DIRECTORY, REPOSITORY, run_and_audit, run_ras_sim
+from cluster_support import (
+    BIN_DIRECTORY,
+    REPOSITORY,
+    check_simulated_shed_bounds,
+    run_and_audit,
+    run_ras_sim,
+)
 
 SCENARIO = """duration_s = 3
 [grid]
@@ -51,6 +57,7 @@ def read_opened_feeders(output):
 def test_a_rehearsal_sheds_as_commissioned_and_shares_nothing(examples, tmp_path):
     deployment, output = examples / "deployment", tmp_path / "output"
     before = read_files(deployment)
+    check_simulated_shed_bounds(examples / "scenario.toml", output.with_name("simulated"))
     run_and_audit(output, "run", examples / "scenario.toml", "-o", output)
     assert read_opened_feeders(output) == {"Old Town"}
     assert read_files(deployment) == before
@@ -82,6 +89,7 @@ def test_a_later_model_with_a_retired_substation_and_later_settings(examples, tm
     keys = 'case = "model.json"\nsettings = "settings.json"'
     (examples / "scenario.toml").write_text(SCENARIO.format(keys))
     output = tmp_path / "output"
+    check_simulated_shed_bounds(examples / "scenario.toml", output.with_name("simulated"))
     run_and_audit(output, "run", examples / "scenario.toml", "-o", output)
     assert read_opened_feeders(output) == {"Harbour"}
 

@@ -6,13 +6,12 @@ from pathlib import Path
 
 import pytest
 from cluster_support import (
+    ACTIONS_WITHOUT_SIMULATION,
     SCENARIO_DIRECTORY,
-    STALL_MARGIN_S,
     load_scenario,
     run_small_scenario,
     simulate_small_scenario,
 )
-from host_starvation import DeadlineError
 
 FIRST_STAGE_HZ = 48.8
 MAX_REAL_DURATION_S = 60
@@ -33,22 +32,11 @@ def check_makeup(records):
 
 
 def check_unit_replacement(records):
-    """Only a stall around the loss explains a replacement that is late, or not seen as one."""
-    loss_s = records.get_trip_steps()[0]["time_us"] / 1e6
+    assert records.find_records("actuators", cause="table")
     assert not records.find_records("actuators", cause="table", operated=True)
-    replacements = records.find_records("actuators", cause="makeup", operated=True)
-    assert len(replacements) <= 1
-    if not (
-        records.find_records("actuators", cause="table")
-        and replacements
-        and replacements[0]["time_us"] / 1e6 <= loss_s + 3
-        and records.find_records("episodes")[-1]["event_commanded_by"][-1]
-        == replacements[0]["event_id"]
-    ):
-        raise DeadlineError(
-            "the jammed unit was not replaced within 3 s by a commanded loss",
-            interval=(loss_s - STALL_MARGIN_S, loss_s + 3 + STALL_MARGIN_S),
-        )
+    (replacement,) = records.find_records("actuators", cause="makeup", operated=True)
+    assert replacement["time_us"] <= records.get_trip_steps()[0]["time_us"] + 3_000_000
+    assert records.find_records("episodes")[-1]["event_commanded_by"][-1] == replacement["event_id"]
 
 
 def check_no_makeup(records):
@@ -87,20 +75,9 @@ def has_initial_settings(records, version):
     return records.read_json(f"tables/{version}.json").get("settings_revision") == 0
 
 
-def check_settings_deadline(records, version):
-    """Only a stall between the set_settings step and the next loss explains an earlier table."""
-    if has_initial_settings(records, version):
-        change_us = records.find_records("steps", action="set_settings")[0]["time_us"]
-        loss_us = min(s["time_us"] for s in records.get_trip_steps() if s["time_us"] > change_us)
-        raise DeadlineError(
-            f"a loss used version {version}, which precedes the set_settings step",
-            interval=(change_us / 1e6 - STALL_MARGIN_S, loss_us / 1e6),
-        )
-
-
 def check_gain_change(records):
     before, after = get_two_episodes(records)
-    check_settings_deadline(records, after["version"])
+    assert not has_initial_settings(records, after["version"])
     assert after["entry_mw"] > 1.1 * before["entry_mw"]
 
 
@@ -136,10 +113,7 @@ def check_no_exporter_trips(records):
 
 def check_protected_feeders(records):
     protected = set(records.find_records("steps", action="set_settings")[0]["protected_feeders"])
-    versions = {trip["version"] for trip in records.find_trips() if trip["feeder"] in protected}
-    assert all(has_initial_settings(records, version) for version in versions), versions
-    for version in versions:
-        check_settings_deadline(records, version)
+    assert not [trip for trip in records.find_trips() if trip["feeder"] in protected]
 
 
 def check_table_and_default_trips(records):
@@ -149,7 +123,7 @@ def check_table_and_default_trips(records):
 def check_settings_survive(records):
     before, after = get_two_episodes(records)
     assert not has_initial_settings(records, after["version"])
-    check_settings_deadline(records, before["version"])
+    assert not has_initial_settings(records, before["version"])
     assert after["entry_mw"] == pytest.approx(before["entry_mw"], rel=0.05)
     assert len(get_entry(records, 0) & get_entry(records, 1)) > 0.8 * len(get_entry(records, 0))
 
@@ -241,7 +215,7 @@ NAMES = sorted(f"{path.parent.name}/{path.stem}" for path in SCENARIO_DIRECTORY.
 
 def can_be_simulated(name):
     actions = {step["action"] for step in load_scenario(name)["step"]}
-    return actions.isdisjoint({"corrupt_telemetry", "set_telemetry"})
+    return actions.isdisjoint(ACTIONS_WITHOUT_SIMULATION)
 
 
 def test_every_check_has_a_scenario():
@@ -267,21 +241,26 @@ def needs_processes(name):
 
 @pytest.mark.parametrize("name", filter(needs_processes, NAMES))
 def test_scenario(name, tmp_path):
-    records = run_small_scenario(tmp_path, load_scenario(name), SAFETY_CHECKS.get(name))
+    records = run_small_scenario(
+        tmp_path, load_scenario(name), SAFETY_CHECKS.get(name), can_be_simulated(name)
+    )
     check_scenario(name, records)
 
 
+@pytest.mark.virtual_time
 @pytest.mark.parametrize("name", filter(can_be_simulated, NAMES))
 def test_scenario_in_virtual_time(name, tmp_path):
     check_scenario(name, simulate_small_scenario(tmp_path, load_scenario(name)))
 
 
+@pytest.mark.virtual_time
 def test_steps_of_a_run_down_add_up_if_the_detectors_scan_together(tmp_path):
     scenario = load_scenario("disturbances/run_down_and_return")
     first, last = simulate_small_scenario(tmp_path, scenario).find_records("detections")[:2]
     assert first["remaining_mw"] == last["power_mw"]
 
 
+@pytest.mark.virtual_time
 @pytest.mark.parametrize(
     "delay_s", [0.7, pytest.param(0.3, marks=pytest.mark.xfail(strict=True, reason="known issue"))]
 )

@@ -8,15 +8,13 @@ import time
 from collections import Counter
 
 import goose_wire
-from cluster_support import STALL_MARGIN_S, wait_until
+from cluster_support import wait_until
 from goose_wire import encode_element
-from host_starvation import DeadlineError
 
 FEEDER_COUNT, FEEDER_MW, IMPORT_MW = 8, 50.0, 200.0
 MEMBERS_PER_COMMAND = 8
 CAUSE_MEMBER = 6
 CAUSE_TABLE, CAUSE_DEFAULT, CAUSE_MAKEUP = b"\x00", b"\x01", b"\x02"
-# A stall of 0.4 s expires an event, and steal time explains a timeout of ten times its length.
 TRIP_TIMEOUT_S = 4
 MAX_OPENING_DELAY_S = 0.15
 
@@ -25,13 +23,8 @@ def encode_boolean(value):
     return encode_element(0x83, bytes([value]))
 
 
-def get_loss_interval(loss_time):
-    """Returns the interval in which a stall can delay or prevent the shed for a loss."""
-    return loss_time - STALL_MARGIN_S, loss_time + STALL_MARGIN_S
-
-
 def wait_for_shed(condition, loss_time):
-    wait_until(condition, TRIP_TIMEOUT_S, get_loss_interval(loss_time))
+    wait_until(condition, TRIP_TIMEOUT_S, f"the shed for the loss at {loss_time:.3f}")
 
 
 class FieldEquipment:
@@ -79,7 +72,7 @@ class FieldEquipment:
         return self.opening_times.get(feeder, math.inf)
 
     def check_shed_deadline(self, feeders, loss_time, read_targets=tuple):
-        """Raises DeadlineError if feeders include a make-up, and a target was late or missing.
+        """Fails if feeders include a make-up, and a target was late or missing.
         read_targets() returns the entry. With one substation, all targets open or none does."""
         makeups = {feeder for feeder in feeders if self.trips[feeder][CAUSE_MEMBER] == CAUSE_MAKEUP}
         if not makeups:
@@ -88,9 +81,8 @@ class FieldEquipment:
         delay_s = math.inf
         if shed_feeders and shed_feeders.issuperset(read_targets()):
             delay_s = max(map(self.get_opening_time, shed_feeders)) - loss_time
-        if delay_s > MAX_OPENING_DELAY_S:
-            message = f"a make-up followed a target that was not open for {delay_s:.2f} s"
-            raise DeadlineError(message, interval=get_loss_interval(loss_time))
+        message = f"a make-up followed a target that was not open for {delay_s:.2f} s"
+        assert delay_s <= MAX_OPENING_DELAY_S, message
 
     def send_false_trip(self, quality=goose_wire.QUALITY_GOOD, is_simulated=False, **overrides):
         """Sends the relay's message for a trip once, with some fields of its block replaced."""

@@ -12,7 +12,6 @@ from field_equipment import (
     TRIP_TIMEOUT_S,
     FieldEquipment,
     encode_boolean,
-    get_loss_interval,
 )
 from field_site import FieldSite
 from goose_wire import encode_element
@@ -91,13 +90,11 @@ def test_single_relays_shed_once_through_a_failed_reclose_and_a_breaker_test(
     site = FieldSite(namespace, tmp_path, "ethernet")
     use_mapping(site, SINGLE_RELAY_MAPPING.replace("value = 0", "value = 0" * has_analogue_value))
     with site.run_with_equipment(ImperfectRelays) as equipment:
-        start_s, _ = get_loss_interval(time.time())
-        # Without a power input, 5 s in service stand for power. A stall can interrupt them.
+        # Without a power input, 5 s in service stand for power.
         time.sleep(0 if has_analogue_value else 5)
         equipment.trip_interconnector()
         equipment.set_inputs(is_closed=False, count=1)
-        _, end_s = get_loss_interval(equipment.tripped_at)
-        wait_until(lambda: equipment.trips, TRIP_TIMEOUT_S, (start_s, end_s))
+        wait_until(lambda: equipment.trips, TRIP_TIMEOUT_S)
         equipment.set_inputs(mw=RESIDUAL_MW)
         for count, open_s, closed_s in [(2, 0.5, 0.08), (3, 1.5, 1)]:
             time.sleep(open_s)

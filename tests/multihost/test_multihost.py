@@ -10,12 +10,10 @@ from cluster_support import (
     RAS_SIM,
     RUN_TIMEOUT_S,
     RunRecords,
-    check_safety_rules,
+    check_simulated_shed_bounds,
     run_ras_sim,
     write_small_scenario,
 )
-from host_starvation import DeadlineError
-from steal_time import STEAL_HISTORY
 
 PREPARATION_S = 25
 HOSTS = {
@@ -49,23 +47,18 @@ def make_host_arguments(directory, name, start_time_s, output_name):
     ]
 
 
-def is_lateness_stolen(records):
-    """Whether the steal time after a detection covers the excess of the latest trip and report."""
-    times_s = [detection["time_us"] / 1e6 for detection in records.find_records("detections")]
+def list_archived_versions(directory):
+    return {int(path.stem) for path in directory.glob("tables/[1-9]*.json")}
 
-    def is_covered(name, deadline_s):
-        latency_s = records.summary[name]["max"] / 1000
-        return any(
-            sum(STEAL_HISTORY.get_steal_times(time_s, time_s + latency_s)) >= latency_s - deadline_s
-            for time_s in times_s
-        )
 
-    return is_covered("trip_latency_ms", 0.1) and is_covered("report_latency_ms", 0.15)
+def read_last_version(directory):
+    return json.loads((directory / "episodes.jsonl").read_text().splitlines()[-1])["version"]
 
 
 def test_merged_records_pass_the_audit_after_a_host_rejoins(tmp_path):
     scenario = {"duration_s": 32, "expect": {"min_events": 4}, "step": STEPS}
     scenario_path = write_small_scenario(tmp_path / "scenario.toml", scenario)
+    check_simulated_shed_bounds(scenario_path, tmp_path / "simulated")
     inventory_path = write_inventory(tmp_path / "hosts.toml", HOSTS)
     start_time_s = int(time.time()) + PREPARATION_S
     processes = {}
@@ -90,23 +83,29 @@ def test_merged_records_pass_the_audit_after_a_host_rejoins(tmp_path):
             process.kill()
     assert statuses == {"north": -9, "south": 0, "east": 0, "north-again": 0}
 
+    # Only a host without a history has the table of the last loss.
+    name = f"{read_last_version(tmp_path / 'south')}.json"
+    (tmp_path / "east/tables").mkdir(exist_ok=True)
+    for path in list(tmp_path.glob(f"[ns]o*/tables/{name}")):
+        path.replace(tmp_path / "east/tables" / name)
+
     result = run_ras_sim(
         *("merge", scenario_path, *(tmp_path / name for name in processes)),
         *("--inventory", inventory_path, "--faults", tmp_path / "faults.toml"),
         *("-o", tmp_path / "merged"),
     )
     summary = json.loads((tmp_path / "merged/summary.json").read_text())
-    check_safety_rules(summary, result.stdout)
-    if summary["has_only_timing_violations"] and is_lateness_stolen(
-        RunRecords(tmp_path / "merged")
-    ):
-        pytest.skip(f"the hypervisor took as much time as the results were late: {result.stdout}")
-    if not summary["passed"]:
-        raise DeadlineError(result.stdout, summary["report_latency_ms"]["max"] / 1000)
+    assert summary["passed"], result.stdout
     assert [event["event_id"] for event in summary["events"]] == ["0-1", "1-1", "0-2", "1-2"]
     assert summary["promises"]["P2"]["checked"] > 100
 
     assert not [fault for fault in summary["test_bed_faults"] if "of the telemetry" in fault]
+
+    # Any host's breakers can name a version that no episode has, so every archived one is kept.
+    archives = {name: list_archived_versions(tmp_path / name) for name in (*processes, "merged")}
+    assert archives["merged"] == set().union(*archives.values())
+    episodes = RunRecords(tmp_path / "merged").find_records("episodes")
+    assert min(archives["south"]) < episodes[0]["version"] - 1
 
     # The same records fall short of a scenario with more telemetry.
     heavier_path = write_small_scenario(

@@ -10,10 +10,9 @@ SCENARIO = {
 
 
 @pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
+def cluster(module_directory):
     """Each test leaves the grid restored and every node running."""
-    directory = tmp_path_factory.mktemp("operator")
-    scenario = write_small_scenario(directory / "scenario.toml", SCENARIO)
-    with OperatorCluster(scenario, directory / "output") as running:
+    scenario = write_small_scenario(module_directory / "scenario.toml", SCENARIO)
+    with OperatorCluster(scenario, module_directory / "output") as running:
         running.check_rasctl("status", "--wait-healthy", 60)
         yield running

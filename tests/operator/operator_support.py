@@ -4,15 +4,13 @@ import http.client
 import itertools
 import json
 import re
-import time
 from dataclasses import dataclass
 from urllib.parse import urlsplit
 
 import jsonschema
 import yaml
-from cluster_support import REPOSITORY, STALL_MARGIN_S, check_quorum_timeout, wait_until
-from host_starvation import DeadlineError
-from live_cluster import REPLACEMENT_TIME_S, LiveCluster
+from cluster_support import REPOSITORY, wait_until
+from live_cluster import LiveCluster
 
 # Events that are published while a stream opens precede its first status.
 MAX_EVENTS_BEFORE_STATUS = 20
@@ -65,7 +63,6 @@ class Response:
         return json.loads(self.text)
 
     def check_success(self):
-        check_quorum_timeout(self.status, self.text)
         assert self.status == 200, self.text
 
 
@@ -123,10 +120,8 @@ class OperatorCluster(LiveCluster):
 
     def trip_largest(self):
         """Returns the event's report, once every target's confirmation is committed and the test
-        bed has recorded its operation. A stall around the loss can cost a target its trip."""
-        start_s = time.time() - STALL_MARGIN_S
+        bed has recorded its operation."""
         event_id = json.loads(self.run_step("trip", "select=largest"))["event_ids"][0]
-        interval = (start_s, time.time() + REPLACEMENT_TIME_S + STALL_MARGIN_S)
 
         def find_report():
             event = self.send_request("GET", f"/events/{event_id}").json
@@ -135,10 +130,7 @@ class OperatorCluster(LiveCluster):
             is_recorded = len(self.list_operations(event_id=event_id)) >= len(targets or [])
             return event if is_complete and is_recorded else None
 
-        try:
-            return wait_until(find_report, 30)
-        except DeadlineError as error:
-            raise DeadlineError(str(error), interval=interval) from error
+        return wait_until(find_report, 30)
 
     def restore_grid(self, action="close_by_hand"):
         """Returns once a table from after the restoration is active. With the action "restore" the

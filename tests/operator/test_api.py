@@ -8,7 +8,6 @@ from unittest.mock import ANY
 
 import pytest
 from cluster_support import REPOSITORY
-from host_starvation import DeadlineError
 from operator_support import OPENAPI, read_first_status, read_stream_events, validate_document
 
 ROLES = ["viewer", "operator", "engineer"]
@@ -88,8 +87,7 @@ def test_removing_a_user_ends_the_stream(cluster):
         status = read_first_status(event[1:] for event in read_stream_events(stream))
         end_s = time.time()
         validate_document(status, {"$ref": "#/components/schemas/Status"})
-        if (delay_s := end_s - start_s) > FIRST_STATUS_TIMEOUT_S:
-            raise DeadlineError(f"the first status took {delay_s:.2f} s", delay_s, (start_s, end_s))
+        assert end_s - start_s <= FIRST_STATUS_TIMEOUT_S
         cluster.manage_deployment("user", "remove", "lee")
         assert len(list(zip(range(50), read_stream_events(stream), strict=False))) < 50
     assert cluster.send_request("GET", "/status", token=token).status == 401
@@ -174,10 +172,8 @@ def test_a_resumed_stream_has_every_report_and_pages_have_every_trip(cluster):
     while cursor is not None:
         page = cluster.read_api(f"/trips?limit=3{cursor and '&cursor=' + cursor}")
         trips, cursor = trips + page["items"], page["next_cursor"]
-    # A breaker that a stall of the host delays has a breaker_failed record before its trip.
-    outcomes = [(trip["feeder"], trip["outcome"]) for trip in trips]
-    assert len(set(outcomes)) == len(outcomes) and {feeder for feeder, _ in outcomes} == targets
-    assert {feeder for feeder, outcome in outcomes if outcome == "tripped"} == targets
+    outcomes = sorted((trip["feeder"], trip["outcome"]) for trip in trips)
+    assert outcomes == [(feeder, "tripped") for feeder in sorted(targets)]
     assert cluster.read_api("/episodes")["items"][0]["tripped_feeders"] == sorted(targets)
     assert cluster.read_api("/events")["items"][0]["target_count"] == len(targets)
     cluster.restore_grid()

@@ -111,14 +111,7 @@ def test_load_is_restored_by_mw_and_by_feeder_while_the_import_is_out(cluster):
         assert cluster.send_request("POST", "/restorations/preview", body).status == status
 
     def restore_selection(*options):
-        """It is refused while a make-up, which a stall can cause, is being carried out."""
-
-        def try_restoration():
-            result = cluster.run_rasctl("--json", "restore", "--yes", *map(str, options))
-            assert result.returncode in (0, 1), result.stderr
-            return result.returncode == 0 and json.loads(result.stdout)
-
-        return set(wait_until(try_restoration, 120)["feeders"])
+        return set(cluster.read_rasctl("restore", "--yes", *options)["feeders"])
 
     feeders = restore_selection("--mw", max_mw)
     wait_until(lambda: list_closed_feeders() == feeders)

@@ -13,9 +13,9 @@ LINE = 4
 
 
 @pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("units")
-    with OperatorCluster(write_export_plant_scenario(directory), directory / "output") as running:
+def cluster(module_directory):
+    scenario = write_export_plant_scenario(module_directory)
+    with OperatorCluster(scenario, module_directory / "output") as running:
         yield running
 
 

@@ -197,13 +197,16 @@ def check_run(files):
 
 
 def test_real_run_passes_both_checkers(tmp_path):
-    check_run(read_files(run_small_scenario(tmp_path, SCENARIO).directory))
+    records = run_small_scenario(tmp_path, SCENARIO, has_simulated_test=True)
+    check_run(read_files(records.directory))
 
 
+@pytest.mark.virtual_time
 def test_simulated_run_passes_both_checkers(tmp_path):
     check_run(read_files(simulate_small_scenario(tmp_path, SCENARIO).directory))
 
 
+@pytest.mark.virtual_time
 def test_records_have_a_full_restoration_and_no_violation_before_any_is_planted(simulated_files):
     check_run(simulated_files)
     closes = (r for r in simulated_files["breakers"] if r["command"] == "close" and r["operated"])
@@ -211,6 +214,7 @@ def test_records_have_a_full_restoration_and_no_violation_before_any_is_planted(
     assert {close["feeder"] for close in closes} == set(first_shed)
 
 
+@pytest.mark.virtual_time
 @pytest.mark.parametrize(
     ("expected", "mutate"),
     PLANTED_VIOLATIONS,

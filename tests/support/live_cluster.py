@@ -3,20 +3,17 @@
 import json
 import ssl
 import subprocess
-import time
+import tempfile
 import urllib.request
 
 from cluster_support import (
     BIN_DIRECTORY,
     RAS_SIM,
     RUN_TIMEOUT_S,
-    STALL_MARGIN_S,
     run_ras_sim,
     wait_until,
 )
-from host_starvation import DeadlineError
 
-REPLACEMENT_TIME_S = 3
 EXPORT_PLANT_SCENARIO = """
 duration_s = 1
 system = {controllers = 3, telemetry_per_s = 400}
@@ -37,7 +34,8 @@ def write_export_plant_scenario(directory):
 
 
 class LiveCluster:
-    """A context manager. `description` is the content of the run's cluster.json."""
+    """A context manager. `description` is the content of the run's cluster.json. Leaving it fails
+    if ras-sim has failed, or a daemon has exited that no step stopped."""
 
     def __init__(self, scenario_path, output_directory):
         self.output_directory = output_directory
@@ -46,7 +44,8 @@ class LiveCluster:
     def __enter__(self):
         path = self.output_directory / "cluster.json"
         path.unlink(missing_ok=True)
-        self.process = subprocess.Popen(self.command, stdin=subprocess.DEVNULL)
+        self.log = tempfile.TemporaryFile("w+")  # noqa: SIM115
+        self.process = subprocess.Popen(self.command, stdin=subprocess.DEVNULL, stdout=self.log)
         try:
             wait_until(lambda: path.exists() or self.process.poll() is not None)
             self.description = json.loads(path.read_text())
@@ -62,7 +61,14 @@ class LiveCluster:
 
     def __exit__(self, *_):
         self.process.terminate()
-        self.process.wait(RUN_TIMEOUT_S)
+        status = self.process.wait(RUN_TIMEOUT_S)
+        with self.log:
+            self.log.seek(0)
+            output = self.log.read()
+        print(output)
+        assert status == 0, f"ras-sim up ended with status {status}"
+        failures = [line for line in output.splitlines() if line.startswith("FAILURE: ")]
+        assert not failures, failures
 
     def run_step(self, action, *assignments):
         result = run_ras_sim("step", "-o", self.output_directory, action, *assignments)
@@ -71,20 +77,15 @@ class LiveCluster:
 
     def trip_and_wait(self, contingency, condition):
         """Trips the element once the active table has been replaced twice, and returns the event's
-        ID. A stall around the loss can cost its trips, and then explains a false condition."""
+        ID once condition() is true."""
 
         def get_version():
             return self.read_api("/status")["active_table"]["version"]
 
         first_version = get_version()
         wait_until(lambda: get_version() >= first_version + 2)
-        start_s = time.time() - STALL_MARGIN_S
         step = json.loads(self.run_step("trip", f"contingencies=[{contingency}]"))
-        interval = (start_s, time.time() + REPLACEMENT_TIME_S + STALL_MARGIN_S)
-        try:
-            wait_until(condition, timeout_s=30)
-        except DeadlineError as error:
-            raise DeadlineError(str(error), interval=interval) from error
+        wait_until(condition, timeout_s=30)
         return step["event_ids"][0]
 
     def run_rasctl(self, *arguments, **options):

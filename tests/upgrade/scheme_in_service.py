@@ -12,12 +12,9 @@ from cluster_support import BIN_DIRECTORY, wait_until
 from field_equipment import (
     FEEDER_MW,
     IMPORT_MW,
-    MAX_OPENING_DELAY_S,
     TRIP_TIMEOUT_S,
-    get_loss_interval,
 )
 from goose_wire import EthernetWire
-from host_starvation import DeadlineError
 from model_plant import ModelPlant
 from upgrade_deployment import CONTROLLERS, FIELD_NODES, ApiConnection, Deployment
 from upgrade_grid import make_grid, make_inventory
@@ -199,15 +196,9 @@ class SchemeInService(Deployment):
         with self.plant.lock:
             trips = dict(self.plant.trips)
             opened_at = max(map(self.plant.get_opening_time, expected), default=0)
-        loss_time = self.plant.loss_times[contingency]
-        # The scheme is right to replace a trip that the host has delayed or prevented.
-        if opened_at > loss_time + MAX_OPENING_DELAY_S:
-            trips = {feeder: cause for feeder, cause in trips.items() if cause != "makeup"}
-        if trips.items() < expected.items():
-            message = f"contingency {contingency} opened only {trips} of {expected}"
-            raise DeadlineError(message, interval=get_loss_interval(loss_time))
+        delay_s = opened_at - self.plant.loss_times[contingency]
         self.restore_grid()
-        assert trips == expected, f"contingency {contingency} is not protected"
+        assert trips == expected, f"contingency {contingency} is not protected ({delay_s:.3f} s)"
         # Soon after another loss there is no headroom, and the shed is rounded up.
         assert FEEDER_MW <= FEEDER_MW * len(trips) <= IMPORT_MW + FEEDER_MW
         return event

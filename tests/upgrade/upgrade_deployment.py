@@ -7,7 +7,7 @@ import ssl
 import subprocess
 import tomllib
 
-from cluster_support import check_quorum_timeout, wait_until
+from cluster_support import wait_until
 from goose_wire import EthernetWire
 from upgrade_grid import (
     CONTROLLER_COUNT,
@@ -47,7 +47,6 @@ class ApiConnection(http.client.HTTPConnection):
     def read_document(self, path):
         """Returns parsed JSON, or the lines of a CSV file."""
         status, text = self.send_request("GET", path)
-        check_quorum_timeout(status, text)
         assert status == 200, f"GET {path}: {status} {text}"
         return text.splitlines() if path.endswith(".csv") else json.loads(text)
 

@@ -51,3 +51,4 @@ they took 32 s to arm, telemetry fell to nothing, and the frequency left its lim
 An over-frequency is now skipped too, but only under sustained steal and after 30 s of arming. A second reader (a model) accepted that, and noted that it can hide a fault that needs an overloaded host.
 
 Both relaxations were later undone: each had widened a fault test after its failure.
+[A clock that stops during a stall](../../stall-free-clock.md) then replaced every rule here that rests on steal time.

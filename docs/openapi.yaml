@@ -972,6 +972,26 @@ paths:
                   next_cursor: *cursor
         default: *error
 
+  /unit-openings:
+    get:
+      summary: The same for the breakers of registered units
+      x-role: viewer
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+        - {name: unit, in: query, schema: {type: integer}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/UnitOpening"}}
+                  next_cursor: *cursor
+        default: *error
+
   /loop-actions:
     get:
       summary: The controllers' replacements of failed targets, and their relief of overloads
@@ -2032,6 +2052,17 @@ components:
         opened_at_us: {type: integer, description: The first open position.}
         is_observed: {type: boolean, description: False if the substation found the breaker open at its start.}
         load_mw: {type: number, description: "The last measurement, or 0."}
+
+    UnitOpening:
+      type: object
+      properties:
+        unit: {type: integer}
+        unit_name: *past_name
+        cause: {type: string, description: "cause_unknown, or the cause of the trip with evidence order that explains it."}
+        closed_at_us: {type: [integer, "null"], description: The latest closed position that the substation knows.}
+        opened_at_us: {type: integer, description: The first open position.}
+        is_observed: {type: boolean, description: False if the substation found the breaker open at its start.}
+        output_mw: {type: number, description: "The last measurement, or 0."}
 
     NamedTrip:
       type: object

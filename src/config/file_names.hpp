@@ -15,6 +15,7 @@ inline constexpr const char* station_lan = "station_lan.toml";
 
 // In a field node's data directory.
 inline constexpr const char* deployment_mark = "deployment_id";
+inline constexpr const char* node_mark = "node_id";
 inline constexpr const char* provisioning_id = "provisioning_id";
 inline constexpr const char* first_grid = "first_grid.json";
 inline constexpr const char* first_grid_changed = "first_grid.changed";

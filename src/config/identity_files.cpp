@@ -8,8 +8,9 @@
 namespace ras {
 
 IdentityFiles::IdentityFiles(const std::filesystem::path& data_directory) {
-  for (const char* name : {file_names::deployment_mark, file_names::first_grid,
-                           file_names::first_grid_changed, first_feeders_file_name}) {
+  for (const char* name :
+       {file_names::deployment_mark, file_names::node_mark, file_names::first_grid,
+        file_names::first_grid_changed, first_feeders_file_name}) {
     contents_[data_directory / name] = std::nullopt;
   }
   restore_missing_files();

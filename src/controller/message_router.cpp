@@ -142,6 +142,11 @@ MessageRouter::Verdict MessageRouter::handle_confirmation(NodeId sender,
                                                           TimePoint now) {
   const GridModel& sender_model = get_sender_model(components_.state.get_history(), sender, now);
   if (!may_send(components_.get_model(), sender_model, sender, confirmation)) {
+    const Confirmation permitted =
+        keep_permitted_items(components_.get_model(), sender_model, sender, confirmation);
+    if (may_send(components_.get_model(), sender_model, sender, permitted)) {
+      handle_confirmation(sender, permitted, now);
+    }
     return DropCause::unauthorized;
   }
   const auto is_current = [&](TimePoint time) {

@@ -28,7 +28,9 @@ bool is_own_statement(const GridModel& model, NodeId substation, const Statement
     return owns_point(model, substation, {PointKind::feeder, feeder});
   };
   if (const auto* const opening = std::get_if<UncommandedOpening>(&statement)) {
-    return owns_feeder(opening->feeder) && std::isfinite(opening->load_mw);
+    return opening->actuator.kind <= ActuatorKind::unit &&
+           owns_point(model, substation, get_point(opening->actuator)) &&
+           std::isfinite(opening->load_mw);
   }
   const auto* const selection = std::get_if<Selection>(&statement);
   return selection != nullptr && !selection->report.id.is_test &&
@@ -110,6 +112,25 @@ bool may_send(const GridModel& model, const GridModel& sender_model, NodeId send
                   std::isfinite(trip.load_mw) && trip.earlier_position <= EarlierPosition::open &&
                   trip.evidence <= TripEvidence::pickup;
          });
+}
+
+Confirmation keep_permitted_items(const GridModel& model, const GridModel& sender_model,
+                                  NodeId sender, Confirmation confirmation) {
+  const auto is_refused = [&](const Confirmation& part) {
+    return !may_send(model, sender_model, sender, part);
+  };
+  std::erase_if(confirmation.trips,
+                [&](const TripRecord& trip) { return is_refused({.trips = {trip}}); });
+  std::erase_if(confirmation.statements, [&](const Statement& statement) {
+    return is_refused({.statements = {statement}});
+  });
+  std::erase_if(confirmation.events, [&](const EventRecord& event) {
+    return sender.role == Role::detector
+               ? is_refused({.events = {event}})
+               : !are_events_valid(model, {&event, 1}) ||
+                     std::ranges::count(confirmation.trips, event.id, &TripRecord::event) == 0;
+  });
+  return confirmation;
 }
 
 bool may_send(const GridModel& model, const TelemetryStore& telemetry, NodeId sender,

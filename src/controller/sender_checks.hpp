@@ -25,6 +25,10 @@ bool may_send(const GridModel& model, const GridModel& sender_model, NodeId send
 /// A detector confirms its site's events, and a substation the trips of its own feeders.
 bool may_send(const GridModel& model, const GridModel& sender_model, NodeId sender,
               const Confirmation& confirmation);
+/// The items for which may_send holds. A node repeats a refused item without end, so that item must
+/// not keep the others out of the history.
+Confirmation keep_permitted_items(const GridModel& model, const GridModel& sender_model,
+                                  NodeId sender, Confirmation confirmation);
 /// A detector measures its site's contingencies, and a substation its own other points.
 bool may_send(const GridModel& model, const TelemetryStore& telemetry, NodeId sender,
               const PointSample& sample);

@@ -38,6 +38,11 @@ void shift_statement_times(Statement& statement, Duration step) {
 
 }  // namespace
 
+bool ConfirmationQueue::Item::is_unit_opening() const {
+  const auto* const opening = statement ? std::get_if<UncommandedOpening>(&*statement) : nullptr;
+  return opening != nullptr && opening->actuator.is_unit();
+}
+
 void ConfirmationQueue::add_event(const EventRecord& event, TimePoint send_at) {
   std::erase_if(items_, [&](const Item& item) {
     return !item.trip && item.event && item.event->id == event.id &&
@@ -47,10 +52,10 @@ void ConfirmationQueue::add_event(const EventRecord& event, TimePoint send_at) {
 }
 
 void ConfirmationQueue::add_trip(const TripRecord& trip, const std::optional<EventRecord>& event,
-                                 TimePoint send_at) {
+                                 TimePoint send_at, bool is_restored) {
   std::erase_if(items_,
                 [&](const Item& item) { return item.trip && is_same_command(*item.trip, trip); });
-  add_item({event, trip}, send_at);
+  add_item({event, trip, is_restored}, send_at);
 }
 
 void ConfirmationQueue::cancel_trip(const BreakerCommand& command,
@@ -130,12 +135,12 @@ void ConfirmationQueue::handle_acknowledgement(const Acknowledgement& acknowledg
   });
 }
 
-void ConfirmationQueue::send_statements(TimePoint now,
+void ConfirmationQueue::send_statements(TimePoint now, FormatLevel level,
                                         std::vector<OutgoingMessage>& messages) const {
   std::size_t message_count = 0;
   std::size_t byte_count = max_statement_bytes;
   for (const Item& item : items_ | std::views::reverse) {
-    if (!item.statement) {
+    if (!item.statement || (level < FormatLevel::level_2 && item.is_unit_opening())) {
       continue;
     }
     const std::size_t size = encode(*item.statement).size();
@@ -186,7 +191,7 @@ void ConfirmationQueue::handle_timer(TimePoint now, FormatLevel level,
     sent.is_sent = false;
   }
   if (level >= FormatLevel::level_1) {
-    send_statements(now, messages);
+    send_statements(now, level, messages);
   }
   send_at_ =
       now + retry_intervals[std::min<std::size_t>(send_count_++, retry_intervals.size() - 1)];

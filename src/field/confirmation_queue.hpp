@@ -19,12 +19,15 @@ class ConfirmationQueue {
     bool is_sent = false;
 
     RAS_FIELDS(event, trip, statement)
+    bool is_unit_opening() const;
   };
 
   /// Replaces an earlier record of the same event.
   void add_event(const EventRecord& event, TimePoint send_at);
   /// Replaces an earlier outcome of the same command. event is the record that the trip names.
-  void add_trip(const TripRecord& trip, const std::optional<EventRecord>& event, TimePoint send_at);
+  /// is_restored is as in Item.
+  void add_trip(const TripRecord& trip, const std::optional<EventRecord>& event, TimePoint send_at,
+                bool is_restored = false);
   /// Removes the command's record from the queue, and from messages that have not been sent yet.
   void cancel_trip(const BreakerCommand& command, std::span<OutgoingMessage> messages);
   void add_statement(Statement statement, TimePoint send_at);
@@ -32,7 +35,7 @@ class ConfirmationQueue {
   void restore_item(const Item& item, TimePoint send_at);
   void handle_acknowledgement(const Acknowledgement& acknowledgement);
 
-  /// Statements wait until level is level_1.
+  /// Statements wait until level is level_1, and a unit's opening until level_2.
   void handle_timer(TimePoint now, FormatLevel level, std::vector<OutgoingMessage>& messages);
   TimePoint get_deadline() const { return items_.empty() ? no_deadline : send_at_; }
   void restart_timer(TimePoint now) { send_at_ = now; }
@@ -46,7 +49,8 @@ class ConfirmationQueue {
   std::uint64_t get_revision() const { return revision_; }
 
  private:
-  void send_statements(TimePoint now, std::vector<OutgoingMessage>& messages) const;
+  void send_statements(TimePoint now, FormatLevel level,
+                       std::vector<OutgoingMessage>& messages) const;
   void add_item(const Item& item, TimePoint send_at);
 
   std::vector<Item> items_;

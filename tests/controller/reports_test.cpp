@@ -305,7 +305,8 @@ TEST_F(Reports, TargetOfASubstationThatDiedHasAnUnknownCauseUntilItsTripIsConfir
     return list_unexplained_openings(get_history(), get_history().find_episode(event.id));
   };
   EXPECT_FALSE(get_trip());
-  EXPECT_THAT(list_openings(), ElementsAre(Field(&UncommandedOpening::feeder, feeder)));
+  EXPECT_THAT(list_openings(),
+              ElementsAre(Field(&UncommandedOpening::actuator, ActuatorId(feeder))));
   EXPECT_THAT(*get_view(get_follower())->shed_feeders, Contains(feeder));
   confirm_trip(event, feeder);
   run_for(200ms);

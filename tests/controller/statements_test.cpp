@@ -2,6 +2,7 @@
 
 #include "controller/state/statements.hpp"
 
+#include "scheme/table/entry.hpp"
 #include "tests/controller/restoration_fixture.hpp"
 
 namespace ras {
@@ -128,6 +129,45 @@ TEST_F(Statements, SubstationCannotStateAnothersFeederOrAReport) {
   EXPECT_THAT(get_event()->selections, IsEmpty());
   EXPECT_THAT(get_event()->reports, SizeIs(1));
   EXPECT_THAT(*get_history().uncommanded_openings, IsEmpty());
+}
+
+TEST_F(Statements, AnothersTripInAConfirmationDoesNotKeepTheOwnTripOut) {
+  FeederId foreign_feeder = 1;
+  while (get_substation(foreign_feeder) == get_substation(0)) {
+    ++foreign_feeder;
+  }
+  const TripRecord own{.actuator = FeederId{0},
+                       .cause = TripCause::underfrequency,
+                       .commanded_at = get_now(),
+                       .load_mw = 2};
+  TripRecord foreign = own;
+  foreign.actuator = foreign_feeder;
+  send_to_controllers(get_substation(0), Confirmation{{}, {own, foreign}, get_now()});
+  run_for(1s);
+  EXPECT_THAT(*get_history().other_trips, ElementsAre(own));
+}
+
+TEST_F(Statements, EachSideOfASplitKeepsTheVersionThatItsSubstationsState) {
+  const TableId old_table = get_history().find_active_table(get_now())->image.id;
+  run_for(4s);
+  const TableId new_table = get_history().find_active_table(get_now())->image.id;
+  const ContingencyId large = find_large_contingency();
+  // The first event would have chosen the version of the second, had it been heard.
+  const EventRecord first{{large == 0 ? 1U : 0U, 1}, get_now(), new_table};
+  const EventRecord second{{large, 1}, get_now() + 200ms, old_table};
+  for (const EventRecord& report : {first, second}) {
+    send_report(0, report);
+    send_statement(get_substation(0).index, Selection{report, report.table.version, {}, {{0}}});
+  }
+  run_for(5s);
+  for (const EventRecord& report : {first, second}) {
+    const EventPointer stored = get_history().find_loss(report);
+    ASSERT_NE(stored, nullptr);
+    EXPECT_EQ(stored->entry.table, report.table);
+  }
+  EXPECT_EQ(get_history().find_loss(second)->entry.feeders,
+            get_entry(decode_stored_table(*get_history().find_table(old_table)).table,
+                      std::array{large}));
 }
 
 TEST_F(Statements, ReportWithNoTableTakesTheLocalDefaultThatEmptySelectionsState) {

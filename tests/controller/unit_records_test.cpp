@@ -46,6 +46,39 @@ TEST_F(UnitRecords, TripIsStoredOnceAndIsNoTripOfTheFeederWithItsIndex) {
   }
 }
 
+TEST_F(UnitRecords, OrderedUnitThatItsRestartedSubstationFindsOpenIsATripOnce) {
+  constexpr UnitId ordered{6};
+  const TimePoint issued_at = event.detected_at + 1s;
+  state.apply_command(RaiseFormatLevel{FormatLevel::level_2});
+  state.apply_command(
+      CommitLoopAction{{.order = {.issued_at = issued_at,
+                                  .version = 1,
+                                  .replaced_event = event.id,
+                                  .unit_order = UnitOrder{event, {{ordered, 50}}}}}});
+  const auto state_opening = [&](UnitId opened, Duration delay) {
+    const NodeId substation{Role::substation, get_actuator_substation(model, opened)};
+    return state
+        .apply_command(RecordTrips{
+            .statements = {{substation,
+                            UncommandedOpening{opened, {}, issued_at + delay, false, 48}}}})
+        .trips;
+  };
+  const TripRecord expected{ordered,
+                            event.id,
+                            1,
+                            TripCause::makeup,
+                            TripOutcome::tripped,
+                            issued_at,
+                            48,
+                            EarlierPosition::unknown,
+                            TripEvidence::order};
+  EXPECT_THAT(state_opening(UnitId{7}, 2s), IsEmpty());
+  EXPECT_THAT(state_opening(ordered, 2s), ElementsAre(expected));
+  EXPECT_THAT(state.get_orders().tripped_units, Contains(Pair(ordered, expected)));
+  EXPECT_THAT(state_opening(ordered, 1h), IsEmpty());
+  EXPECT_THAT(*state.get_history().uncommanded_openings, SizeIs(3));
+}
+
 TEST_F(UnitRecords, SnapshotKeepsTheTripAndABreakerFailure) {
   state.apply_command(RecordBreakerHealth{.failed_at = {{UnitId{6}, event.detected_at}}});
   ReplicatedState restored(model, make_default_settings(model), get_test_default_table());

@@ -61,8 +61,7 @@ TEST(FileState, OnlyAnUnacknowledgedStatementIsWrittenBeforeTheSlot) {
       confirmations.erase_statements();
     }
     ASSERT_EQ(journal.get_deadline(), changed_at);
-    const BreakerBank breakers(std::array{FeederConfig{0}});
-    EXPECT_NE(journal.start_write(breakers, changed_at).has_value(), is_acknowledged);
+    EXPECT_NE(journal.start_write(changed_at), is_acknowledged);
   }
 }
 

@@ -13,11 +13,19 @@ class SubstationStatements : public RestorationTest {
   SubstationStatements() { push_table_of_level_1(); }
 
   /// Version 5 again, as after a restart.
-  void push_table_of_level_1() {
+  void push_table_of_level_1() { restart_with_table(FormatLevel::level_1); }
+
+  void restart_with_table(FormatLevel level) {
     restart(disk);
     TableImage image = make_image(5, make_table(5));
-    image.header.format_level = FormatLevel::level_1;
+    image.header.format_level = level;
     deliver_image(image);
+  }
+
+  void report_unit(bool is_closed) {
+    deliver_sample({get_point(fast_unit), is_closed ? 40.0F : 0.0F, is_closed, true});
+    advance_to(now + timing::trip_deadline);
+    finish_writes();
   }
 
   /// Runs for the duration, and acknowledges what is stated meanwhile.
@@ -57,6 +65,17 @@ TEST_F(SubstationStatements, SelectionHasTheVersionAndEachEarlierPositionUntilAc
           Selection{first, 5, {}, {{0, EarlierPosition::closed}}},
           Selection{second, 5, {}, {{1, EarlierPosition::open}, {2, EarlierPosition::unknown}}}));
   EXPECT_THAT(take_statements<Selection>(5s), IsEmpty());
+}
+
+TEST_F(SubstationStatements, SelectionSurvivesACrashJustAfterTheTripDeadline) {
+  report_feeder(0, true);
+  const EventRecord event = make_event(0, 5);
+  deliver(detector_a, EventNotice{event});
+  advance_to(now + timing::trip_deadline);
+  finish_writes();
+  push_table_of_level_1();
+  EXPECT_THAT(take_statements<Selection>(3s),
+              ElementsAre(Selection{event, 5, {}, {{0, EarlierPosition::closed}}}));
 }
 
 TEST_F(SubstationStatements, EmptySelectionIsStatedOnlyForAHeldReport) {
@@ -103,6 +122,31 @@ TEST_F(SubstationStatements, BreakerThatIsOpenAfterACrashIsAnUnobservedOpening) 
               ElementsAre(Field(&UncommandedOpening::is_observed, false)));
 }
 
+TEST_F(SubstationStatements, UnitThatIsOpenAfterACrashIsAnUnobservedOpeningOnce) {
+  report_unit(true);
+  restart_with_table(FormatLevel::level_2);
+  report_unit(false);
+  EXPECT_THAT(take_statements<UncommandedOpening>(3s),
+              ElementsAre(AllOf(Field(&UncommandedOpening::actuator, ActuatorId(fast_unit)),
+                                Field(&UncommandedOpening::is_observed, false))));
+  node->handle_stop(now);
+  finish_writes();
+  restart_with_table(FormatLevel::level_2);
+  report_unit(false);
+  EXPECT_THAT(take_statements<UncommandedOpening>(3s), IsEmpty());
+}
+
+TEST_F(SubstationStatements, UnitOpeningIsHiddenFromRelease03AndStatedAtLevel2) {
+  report_unit(true);
+  report_unit(false);
+  EXPECT_THAT(take_statements<UncommandedOpening>(3s), IsEmpty());
+  EXPECT_THAT(decode_journal(disk.journal).value().unacknowledged, IsEmpty());
+  restart_with_table(FormatLevel::level_2);
+  EXPECT_THAT(take_statements<UncommandedOpening>(3s),
+              ElementsAre(AllOf(Field(&UncommandedOpening::actuator, ActuatorId(fast_unit)),
+                                Field(&UncommandedOpening::load_mw, 40))));
+}
+
 TEST_F(SubstationStatements, TripFromAJournalledPickupHasTheEndOfTheDelayAsItsTime) {
   const TimePoint picked_up_at(now);
   report_feeder(9, true);
@@ -125,6 +169,21 @@ TEST_F(SubstationStatements, JournalledPickupKeepsItsTimeAfterAStartOnAWrongCloc
   restart(disk, -4s);
   report_feeder(9, false);
   advance_to(now + 100ms);
+  EXPECT_THAT(take_confirmed_trips(),
+              AllOf(Not(IsEmpty()), Each(Field(&TripRecord::commanded_at, picked_up_at + 100ms))));
+}
+
+TEST_F(SubstationStatements, JournalledPickupKeepsItsTimeIfThePositionArrivesBeforeTheTime) {
+  const TimePoint picked_up_at(now);
+  report_feeder(9, true);
+  report_frequency(48.9F);
+  advance_to(now + 200ms);
+  restart_unconfirmed(disk, -4s);
+  report_feeder(9, false);
+  advance_to(now + 100ms);
+  take_confirmed_trips();
+  confirm_time();
+  advance_to(now + 3s);
   EXPECT_THAT(take_confirmed_trips(),
               AllOf(Not(IsEmpty()), Each(Field(&TripRecord::commanded_at, picked_up_at + 100ms))));
 }

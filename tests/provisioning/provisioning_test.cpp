@@ -86,6 +86,20 @@ TEST_F(Provisioning, NodeAdoptsAnUnmarkedDataDirectoryAndRefusesAnotherDeploymen
   EXPECT_NO_THROW(claim_data_directory(config));
 }
 
+TEST_F(Provisioning, FieldNodeRefusesAnotherNodesDataDirectory) {
+  provision();
+  NodeConfig config = load_node_config(get_file(substation));
+  config.data_directory = directory.get_path() / "data";
+  claim_data_directory(config);
+  for (const NodeId node :
+       {NodeId{Role::substation, substation.index + 1}, NodeId{Role::detector, substation.index}}) {
+    NodeConfig other = config;
+    other.node = node;
+    EXPECT_THROW(claim_data_directory(other), InputError) << to_string(node);
+  }
+  EXPECT_TRUE(claim_data_directory(config));
+}
+
 class SecondProvisioning : public Provisioning {
  protected:
   void SetUp() override {

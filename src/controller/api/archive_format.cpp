@@ -50,7 +50,8 @@ std::string format_archive(const ExpiredRecords& records, const History& history
     add_trip({trip});
   }
   for (const StoredOpening& opening : records.uncommanded_openings) {
-    add_line("opening", convert_uncommanded_opening(history, opening));
+    add_line(opening.opening.actuator.is_unit() ? "unit_opening" : "opening",
+             convert_uncommanded_opening(history, opening));
   }
   for (const auto& [actuator, time] : records.closings) {
     add_line("closing",

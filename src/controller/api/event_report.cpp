@@ -287,7 +287,7 @@ Json convert_openings(const History& history, std::span<const EventPointer> epis
   std::vector<FeederId> unexplained_feeders;
   double unexplained_mw = 0;
   for (const UncommandedOpening& opening : list_unexplained_openings(history, episode)) {
-    unexplained_feeders = unite_feeders(unexplained_feeders, {&opening.feeder, 1});
+    unexplained_feeders = unite_feeders(unexplained_feeders, {&opening.actuator.index, 1});
     unexplained_mw += opening.load_mw;
   }
   if (!unexplained_feeders.empty()) {

@@ -74,6 +74,21 @@ Reply make_trip_page(const Request& request, ActuatorKind kind, std::size_t actu
       [&](const StoredTrip& stored) { return convert_named_trip(history, stored); });
 }
 
+Reply make_opening_page(const Request& request, ActuatorKind kind, std::size_t actuator_count) {
+  const History& history = request.get_history();
+  const auto index =
+      request.find_query_integer(std::string(to_string(kind)), 0, actuator_count - 1);
+  Paginator<StoredOpening> paginator(request);
+  for (const StoredOpening& stored : *history.uncommanded_openings) {
+    const ActuatorId actuator = stored.opening.actuator;
+    if (actuator.kind == kind && (!index || actuator.index == *index)) {
+      paginator.add_item(make_sort_key(stored.opening.opened_at, actuator.index), stored);
+    }
+  }
+  return paginator.make_page(
+      [&](const StoredOpening& stored) { return convert_uncommanded_opening(history, stored); });
+}
+
 }  // namespace
 
 Reply list_episodes(Context& /*context*/, const Request& request) {
@@ -147,16 +162,11 @@ Reply list_underfrequency_records(Context& /*context*/, const Request& request) 
 }
 
 Reply list_uncommanded_openings(Context& context, const Request& request) {
-  const History& history = request.get_history();
-  const auto feeder = request.find_query_integer("feeder", 0, context.grid.feeders.size() - 1);
-  Paginator<StoredOpening> paginator(request);
-  for (const StoredOpening& stored : *history.uncommanded_openings) {
-    if (!feeder || stored.opening.feeder == *feeder) {
-      paginator.add_item(make_sort_key(stored.opening.opened_at, stored.opening.feeder), stored);
-    }
-  }
-  return paginator.make_page(
-      [&](const StoredOpening& stored) { return convert_uncommanded_opening(history, stored); });
+  return make_opening_page(request, ActuatorKind::feeder, context.grid.feeders.size());
+}
+
+Reply list_unit_openings(Context& context, const Request& request) {
+  return make_opening_page(request, ActuatorKind::unit, context.grid.generators.size());
 }
 
 Reply list_trips(Context& context, const Request& request) {

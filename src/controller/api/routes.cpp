@@ -64,6 +64,7 @@ std::span<const Route> get_routes() {
       {"GET", "/events/{event_id}/sequence.csv", viewer, get_event_sequence},
       {"GET", "/underfrequency-sheds", viewer, list_underfrequency_records, {"limit", "cursor"}},
       {"GET", "/openings", viewer, list_uncommanded_openings, {"limit", "cursor", "feeder"}},
+      {"GET", "/unit-openings", viewer, list_unit_openings, {"limit", "cursor", "unit"}},
       {"GET", "/loop-actions", viewer, list_loop_actions, {"limit", "cursor"}},
       {"GET", "/relief-proposal", viewer, get_relief_proposal},
       {"GET", "/trips", viewer, list_trips, {"limit", "cursor", "feeder"}},

@@ -135,6 +135,7 @@ Reply get_event(Context& context, const Request& request);
 Reply get_event_sequence(Context& context, const Request& request);
 Reply list_underfrequency_records(Context& context, const Request& request);
 Reply list_uncommanded_openings(Context& context, const Request& request);
+Reply list_unit_openings(Context& context, const Request& request);
 Reply list_trips(Context& context, const Request& request);
 Reply list_unit_trips(Context& context, const Request& request);
 

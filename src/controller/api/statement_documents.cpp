@@ -61,14 +61,16 @@ Json convert_named_trip(const History& history, const StoredTrip& stored) {
 
 Json convert_uncommanded_opening(const History& history, const StoredOpening& stored) {
   const UncommandedOpening& opening = stored.opening;
-  return {{"feeder", opening.feeder},
-          {"feeder_name", get_feeder_names(history, opening.feeder, opening.opened_at).feeder},
+  const bool is_unit = opening.actuator.is_unit();
+  return {{is_unit ? "unit" : "feeder", opening.actuator.index},
+          {is_unit ? "unit_name" : "feeder_name",
+           get_actuator_names(history, opening.actuator, opening.opened_at).actuator},
           {"cause", stored.cause ? to_string(*stored.cause) : unknown_cause_name},
           {"closed_at_us",
            opening.closed_at == TimePoint{} ? Json() : Json(to_microseconds(opening.closed_at))},
           {"opened_at_us", to_microseconds(opening.opened_at)},
           {"is_observed", opening.is_observed},
-          {"load_mw", round_mw(opening.load_mw)}};
+          {is_unit ? "output_mw" : "load_mw", round_mw(opening.load_mw)}};
 }
 
 }  // namespace ras::api

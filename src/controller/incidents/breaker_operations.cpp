@@ -114,9 +114,11 @@ std::vector<BreakerOperation> collect_operations(const History& history, const I
   }
   std::vector<BreakerOperation> operations = collector.take_operations();
   for (const auto& [opening, cause] : *history.uncommanded_openings) {
-    if (!cause && opening.is_observed && opening.opened_at >= incident.started_at &&
+    // A unit's own opening is one of the incident's losses, or no disturbance.
+    if (!cause && opening.actuator.is_feeder() && opening.is_observed &&
+        opening.opened_at >= incident.started_at &&
         opening.opened_at < incident.get_observation_end()) {
-      operations.push_back({.actuator = opening.feeder,
+      operations.push_back({.actuator = opening.actuator,
                             .power_mw = opening.load_mw,
                             .opened_at = opening.opened_at,
                             .time = opening.opened_at});

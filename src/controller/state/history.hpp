@@ -46,7 +46,7 @@ struct History {
   FormatLevel format_level = FormatLevel::level_0;
   /// Of the HoldUpgrade in force.
   std::optional<Attribution> upgrade_hold;
-  /// In the order of UncommandedOpening::opened_at, and then of the feeders.
+  /// In the order of UncommandedOpening::opened_at, and then of the actuators.
   std::shared_ptr<const std::vector<StoredOpening>> uncommanded_openings =
       std::make_shared<const std::vector<StoredOpening>>();
   /// Oldest first. Their trips are among other_trips.

@@ -156,6 +156,14 @@ FormatLevel get_required_format_level(const LogCommand& command) {
     return commit->table.image.header.format_level;
   }
   if (const auto* const records = std::get_if<RecordTrips>(&command)) {
+    const bool has_unit_opening =
+        std::ranges::any_of(records->statements, [](const NodeStatement& stated) {
+          const auto* const opening = std::get_if<UncommandedOpening>(&stated.statement);
+          return opening != nullptr && opening->actuator.is_unit();
+        });
+    if (has_unit_opening) {
+      return FormatLevel::level_2;
+    }
     return records->statements.empty() ? FormatLevel::level_0 : FormatLevel::level_1;
   }
   if (command.index() > LogCommand(CommitLoopAction{}).index()) {

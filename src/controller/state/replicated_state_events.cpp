@@ -139,6 +139,40 @@ void add_stored_report(const StoredEvent& event, const History& history, EventLo
   }
 }
 
+/// The log as the event's substations knew it, if they have stated another version than log gives
+/// its last event. It omits each earlier event that would have changed their version: they cannot
+/// have heard it, as across a split.
+std::optional<EventLog> find_heard_log(const StoredEvent& event, const History& history,
+                                       const EventLog& log) {
+  const TablePointer newest = history.find_newest_table();
+  if (history.format_level < FormatLevel::level_2 || !event.used_version || !newest ||
+      !is_covered(newest->image.id, event.record) ||
+      is_version_stated(event, log.choose_table(log.get_events().back()).version)) {
+    return std::nullopt;
+  }
+  EventRecord report = event.record;
+  if (const TablePointer used = history.find_version(*event.used_version);
+      used && event.used_version != default_version) {
+    report.table = used->image.id;
+  }
+  EventLog heard = history.make_event_log();
+  const auto is_consistent = [&](const EventLog& candidate) {
+    return candidate.choose_table(report).version == event.used_version;
+  };
+  if (!is_consistent(heard)) {
+    return std::nullopt;
+  }
+  for (const EventRecord& earlier : log.get_events().first(log.get_events().size() - 1)) {
+    EventLog extended = heard;
+    extended.replace_report(earlier);
+    if (is_consistent(extended)) {
+      heard = std::move(extended);
+    }
+  }
+  heard.replace_report(report);
+  return heard;
+}
+
 /// Recomputes the entries of events, a suffix of history.events, from changed_at on. Those of
 /// kept_episodes stay as they are, unless their trips contradict them. Stops at any further episode
 /// with an entry that may not change, and returns its ID.
@@ -160,11 +194,14 @@ std::optional<EventId> revise_events(std::span<EventPointer> events, TimePoint c
     if (detected_at >= changed_at) {
       StoredEvent event = *stored;
       if (!migrate_episode(event, previous, history, decoded_tables)) {
-        const EventPrefix prefix = log.find_prefix(log.get_events().back());
+        const std::optional<EventLog> heard = find_heard_log(event, history, log);
+        const EventLog& used_log = heard ? *heard : log;
+        const EventPrefix prefix = used_log.find_prefix(used_log.get_events().back());
         const bool may_join =
             previous != nullptr && is_prefix_continued(*previous, prefix, history) &&
             (previous->episode == stored->episode || !kept_episodes.contains(previous->episode));
-        assign_episode(event, may_join ? previous : nullptr, log, prefix, history, decoded_tables);
+        assign_episode(event, may_join ? previous : nullptr, used_log, prefix, history,
+                       decoded_tables);
       }
       if (is_unverified || event.is_unverified || event.is_monitor_only) {
         event.deferred_mw = stored->deferred_mw;

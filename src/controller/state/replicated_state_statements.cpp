@@ -1,5 +1,7 @@
 // ReplicatedState: the reports, selections and openings that the field nodes state.
 
+#include <ranges>
+
 #include "controller/state/replicated_state.hpp"
 #include "controller/state/statements.hpp"
 #include "scheme/protocol/event_time.hpp"
@@ -8,7 +10,7 @@ namespace ras {
 namespace {
 
 auto get_opening_key(const StoredOpening& stored) {
-  return std::pair(stored.opening.opened_at, stored.opening.feeder);
+  return std::pair(stored.opening.opened_at, stored.opening.actuator);
 }
 
 bool contains_opening(const std::vector<StoredOpening>& openings,
@@ -16,16 +18,55 @@ bool contains_opening(const std::vector<StoredOpening>& openings,
   return std::ranges::binary_search(openings, get_opening_key({opening}), {}, get_opening_key);
 }
 
-/// The trip of a committed order that has no record, if the breaker opened while its substation
-/// was down, and was not known to be closed after the order.
-std::optional<TripRecord> find_ordered_trip(const ShedLedger& ledger,
-                                            const UncommandedOpening& opening) {
-  const auto entry = ledger.get_entries().find(opening.feeder);
-  if (opening.is_observed || entry == ledger.get_entries().end() || !entry->second.is_shed()) {
+/// The trip that the feeder's latest order should have caused, if it has no record.
+std::optional<TripRecord> find_unrecorded_order(const ShedLedger& ledger, FeederId feeder) {
+  const auto entry = ledger.get_entries().find(feeder);
+  if (entry == ledger.get_entries().end() || !entry->second.is_shed()) {
     return std::nullopt;
   }
-  std::optional<TripRecord> trip = entry->second.expected_trip;
-  if (!trip || trip->event || trip->commanded_at > opening.opened_at ||
+  const std::optional<TripRecord>& trip = entry->second.expected_trip;
+  return trip && !trip->event ? trip : std::nullopt;
+}
+
+/// The same for a unit. Any later record of the unit ends the order.
+std::optional<TripRecord> find_unrecorded_order(const History& history, UnitId unit) {
+  const auto newest_first = history.loop_actions | std::views::reverse;
+  const auto action = std::ranges::find_if(newest_first, [&](const auto& candidate) {
+    return candidate->order.unit_order && candidate->order.unit_order->units.contains(unit);
+  });
+  if (action == newest_first.end()) {
+    return std::nullopt;
+  }
+  const TripOrder& order = (*action)->order;
+  const auto is_later_trip = [&](const StoredTrip& stored) {
+    return stored.trip.actuator == unit &&
+           stored.trip.commanded_at >= order.issued_at - history.episode_timing.event_life;
+  };
+  const auto is_later_opening = [&](const StoredOpening& stored) {
+    return stored.opening.actuator == unit && stored.opening.opened_at >= order.issued_at;
+  };
+  const EventPointer event = history.find_loss(order.unit_order->event);
+  if (!event || std::ranges::any_of(*history.uncommanded_openings, is_later_opening) ||
+      std::ranges::any_of(history.events, [&](const EventPointer& other) {
+        return !other->record.id.is_test && std::ranges::any_of(other->unit_trips, is_later_trip);
+      })) {
+    return std::nullopt;
+  }
+  return TripRecord{unit,        event->record.id,     order.version,
+                    order.cause, TripOutcome::tripped, order.issued_at};
+}
+
+/// The trip of a committed order that has no record, if the breaker opened while its substation
+/// was down, and was not known to be closed after the order.
+std::optional<TripRecord> find_ordered_trip(const History& history, const ShedLedger& ledger,
+                                            const UncommandedOpening& opening) {
+  if (opening.is_observed) {
+    return std::nullopt;
+  }
+  std::optional<TripRecord> trip =
+      opening.actuator.is_unit() ? find_unrecorded_order(history, opening.actuator.get_unit())
+                                 : find_unrecorded_order(ledger, opening.actuator.get_feeder());
+  if (!trip || trip->commanded_at > opening.opened_at ||
       trip->commanded_at + opening_time_tolerance < opening.closed_at) {
     return std::nullopt;
   }
@@ -116,11 +157,17 @@ void ReplicatedState::store_openings(std::span<const NodeStatement> statements,
       history_.uncommanded_openings = updated;
     }
     StoredOpening stored{*opening};
-    if (const auto trip = find_ordered_trip(ledger_, *opening)) {
+    if (const auto trip = find_ordered_trip(history_, ledger_, *opening)) {
       stored.cause = trip->cause;
-      ordered_trips.push_back({*trip});
-      ledger_.record_trip(*trip);
-      ledger_.record_unproven(trip->actuator.get_feeder());
+      if (trip->event) {
+        std::array trips = {StoredTrip{*trip}};
+        store_event_trips(*trip->event, trips, changes);
+        record_unit_trip(*trip);
+      } else {
+        ordered_trips.push_back({*trip});
+        ledger_.record_trip(*trip);
+        ledger_.record_unproven(trip->actuator.get_feeder());
+      }
     }
     updated->insert(
         std::ranges::upper_bound(*updated, get_opening_key(stored), {}, get_opening_key), stored);

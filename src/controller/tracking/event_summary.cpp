@@ -168,10 +168,14 @@ std::vector<UncommandedOpening> list_unexplained_openings(const History& history
   const auto trips = collect_episode_trips(episode);
   std::vector<UncommandedOpening> openings;
   for (const auto& [opening, cause] : *history.uncommanded_openings) {
+    if (!opening.actuator.is_feeder()) {
+      continue;
+    }
+    const FeederId feeder = opening.actuator.get_feeder();
     const bool is_unconfirmed_target =
-        !opening.is_observed && opening.closed_at < ends_at && !trips.contains(opening.feeder) &&
-        std::ranges::binary_search(episode.back()->entry.feeders, opening.feeder) &&
-        std::ranges::count(openings, opening.feeder, &UncommandedOpening::feeder) == 0;
+        !opening.is_observed && opening.closed_at < ends_at && !trips.contains(feeder) &&
+        std::ranges::binary_search(episode.back()->entry.feeders, feeder) &&
+        std::ranges::count(openings, opening.actuator, &UncommandedOpening::actuator) == 0;
     if (!cause && opening.opened_at >= starts_at &&
         (opening.is_observed ? opening.opened_at < ends_at : is_unconfirmed_target)) {
       openings.push_back(opening);

@@ -152,8 +152,9 @@ void TripRecorder::append_statement(RecordTrips& batch, NodeStatement stated) {
   if (const EventRecord* const report = find_statement_report(stated.statement)) {
     append_unstored_event(batch, registry_.resolve_id(*report));
   } else if (auto& opening = std::get<UncommandedOpening>(stated.statement);
-             !opening.is_observed && opening.feeder < context_.get_model().feeders.size()) {
-    opening.load_mw = context_.estimator.breakers.get_last_load_mw(opening.feeder);
+             !opening.is_observed &&
+             context_.telemetry.find_point(get_point(opening.actuator)) != nullptr) {
+    opening.load_mw = context_.estimator.breakers.get_last_load_mw(opening.actuator);
   }
   batch.statements.push_back(std::move(stated));
 }

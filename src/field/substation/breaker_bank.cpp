@@ -114,7 +114,7 @@ std::vector<OpeningTracker::State> BreakerBank::list_openings() const {
     }
     for (const PendingTrip& pending : breaker.pending_trips.get_trips()) {
       if (!pending.trip.event && pending.was_closed &&
-          (breaker.was_closed_at_trip || pending.is_restored) &&
+          (breaker.was_closed_at_trip || pending.trip.is_restored) &&
           pending.trip.record.outcome == TripOutcome::tripped) {
         state.pending_trip = pending.trip.record;
       }
@@ -131,7 +131,7 @@ void BreakerBank::restore_openings(std::span<const OpeningTracker::State> states
       breaker.opening = OpeningTracker(state);
       if (state.pending_trip) {
         breaker.pending_trips.get_trips().push_back(
-            {.trip = {*state.pending_trip}, .is_restored = true});
+            {.trip = {.record = *state.pending_trip, .is_restored = true}});
       }
     }
   }
@@ -215,7 +215,7 @@ void BreakerBank::update_load(Breaker& breaker, float load_mw, TimePoint now) {
 
 void BreakerBank::discard_failed_trips(Breaker& breaker, TimePoint now) {
   std::erase_if(breaker.pending_trips.get_trips(), [&](const PendingTrip& pending) {
-    if (pending.is_restored) {
+    if (pending.trip.is_restored) {
       return breaker.is_closed && !pending.has_opened &&
              now > pending.trip.record.commanded_at + get_opening_timeout();
     }

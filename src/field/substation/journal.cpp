@@ -39,7 +39,7 @@ bool Journal::load_file(ByteView stored, TimePoint now) {
   if (stored.empty()) {
     return true;
   }
-  const auto content = decode_journal(stored);
+  auto content = decode_journal(stored);
   if (!content) {
     file_.mark_changed(now + 1s);
     return false;
@@ -49,7 +49,10 @@ bool Journal::load_file(ByteView stored, TimePoint now) {
   default_loss_kw_ = content->default_loss_kw;
   default_history_ = content->default_history;
   stored_openings_ = content->openings;
+  stored_unit_openings_ = content->unit_openings;
   output_switch_ = durable_switch_ = content->output_switch;
+  std::ranges::move(content->unacknowledged_unit_openings,
+                    std::back_inserter(content->unacknowledged));
   for (const ConfirmationQueue::Item& item : content->unacknowledged) {
     if (item.trip || item.statement) {
       confirmations_.restore_item(item, now);
@@ -100,10 +103,19 @@ void Journal::set_output_switch(const OutputSwitch& position, TimePoint now) {
   file_.mark_changed(now);
 }
 
-Bytes Journal::encode_content(const BreakerBank& breakers) const {
-  return encode_journal({covered_counts_, confirmations_.get_items(), newest_table_,
-                         default_loss_kw_, default_history_, breakers.list_openings(),
-                         output_switch_});
+Bytes Journal::encode_content(const BreakerBank& breakers, const UnitBank& units,
+                              const SelectionLog& selections) const {
+  JournalContent content{covered_counts_,  {},
+                         newest_table_,    default_loss_kw_,
+                         default_history_, breakers.list_openings(),
+                         output_switch_,   units.list_openings()};
+  std::ranges::partition_copy(
+      confirmations_.get_items(), std::back_inserter(content.unacknowledged_unit_openings),
+      std::back_inserter(content.unacknowledged), &ConfirmationQueue::Item::is_unit_opening);
+  for (Selection& selection : selections.list_pending_statements()) {
+    content.unacknowledged.push_back({.statement = std::move(selection)});
+  }
+  return encode_journal(content);
 }
 
 void Journal::mark_new_statement(TimePoint write_at) {
@@ -111,7 +123,7 @@ void Journal::mark_new_statement(TimePoint write_at) {
   file_.mark_common_change(write_at);
 }
 
-std::optional<Bytes> Journal::start_write(const BreakerBank& breakers, TimePoint now) {
+bool Journal::start_write(TimePoint now) {
   if (now >= statement_due_at_) {
     statement_due_at_ = no_deadline;
     if (std::ranges::any_of(confirmations_.get_items(),
@@ -120,12 +132,12 @@ std::optional<Bytes> Journal::start_write(const BreakerBank& breakers, TimePoint
     }
   }
   if (!file_.start_write(now)) {
-    return std::nullopt;
+    return false;
   }
   statement_due_at_ = no_deadline;
   written_table_ = newest_table_;
   written_switch_ = output_switch_;
-  return encode_content(breakers);
+  return true;
 }
 
 void Journal::finish_write(bool is_durable, TimePoint now) {

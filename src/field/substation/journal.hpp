@@ -8,8 +8,8 @@
 
 #include "field/confirmation_queue.hpp"
 #include "field/file_state.hpp"
-#include "field/substation/breaker_bank.hpp"
 #include "field/substation/default_history.hpp"
+#include "field/substation/selection_log.hpp"
 #include "scheme/protocol/table_fragments.hpp"
 
 namespace ras {
@@ -26,9 +26,13 @@ struct JournalContent {
   DefaultHistory default_history;
   std::vector<OpeningTracker::State> openings;
   OutputSwitch output_switch;
+  /// The feeder of each is the unit's index.
+  std::vector<OpeningTracker::State> unit_openings;
+  /// Apart from unacknowledged, where release 0.3 would take each for a feeder's opening.
+  std::vector<ConfirmationQueue::Item> unacknowledged_unit_openings;
 
   RAS_FIELDS(covered_counts, unacknowledged, removed_field, table, default_loss_kw, default_history,
-             openings, output_switch)
+             openings, output_switch, unit_openings, unacknowledged_unit_openings)
 };
 
 Bytes encode_journal(const JournalContent& content);
@@ -55,6 +59,9 @@ class Journal {
 
   /// Those of the loaded file, in ascending order of feeder.
   std::span<const OpeningTracker::State> get_stored_openings() const { return stored_openings_; }
+  std::span<const OpeningTracker::State> get_stored_unit_openings() const {
+    return stored_unit_openings_;
+  }
 
   std::int64_t get_default_loss_kw() const { return default_loss_kw_; }
   const DefaultHistory& get_default_history() const { return default_history_; }
@@ -73,9 +80,10 @@ class Journal {
   void mark_new_statement(TimePoint write_at);
   TimePoint get_deadline() const { return std::min(file_.get_deadline(), statement_due_at_); }
 
-  Bytes encode_content(const BreakerBank& breakers) const;
-  /// Returns the file's content if a write is due.
-  std::optional<Bytes> start_write(const BreakerBank& breakers, TimePoint now);
+  Bytes encode_content(const BreakerBank& breakers, const UnitBank& units,
+                       const SelectionLog& selections) const;
+  /// Returns whether the caller must write encode_content now.
+  bool start_write(TimePoint now);
   void finish_write(bool is_durable, TimePoint now);
   FileState& get_file_state() { return file_; }
   const FileState& get_file_state() const { return file_; }
@@ -92,6 +100,7 @@ class Journal {
   std::int64_t default_loss_kw_ = 0;
   DefaultHistory default_history_;
   std::vector<OpeningTracker::State> stored_openings_;
+  std::vector<OpeningTracker::State> stored_unit_openings_;
   TimePoint statement_due_at_ = no_deadline;
   FileState file_;
 };

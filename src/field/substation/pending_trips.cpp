@@ -103,8 +103,7 @@ TimePoint PendingTrips::get_deadline() const {
 
 void PendingTrips::shift_times(Duration step) {
   for (PendingTrip& pending : trips_) {
-    // The previous process has dated a restored trip, on its own time.
-    if (!pending.is_restored) {
+    if (!pending.trip.is_restored) {
       shift_trip_times(pending.trip.record, pending.trip.event, step);
     }
     pending.expires_at += step;

@@ -8,6 +8,9 @@ namespace ras {
 struct CommandedTrip {
   TripRecord record;
   std::optional<EventRecord> event;
+  /// An earlier run gave the command, and dated it on its own time. A closed breaker may have
+  /// failed, or been closed by hand.
+  bool is_restored = false;
 
   bool is_blocked() const { return record.outcome == TripOutcome::blocked; }
 };
@@ -23,8 +26,6 @@ struct PendingTrip {
   bool was_closed = true;
   /// An earlier close command can still close the breaker until this time.
   TimePoint closes_by{};
-  /// An earlier run gave the command. A closed breaker may have failed, or been closed by hand.
-  bool is_restored = false;
   /// Until then the record's version can change.
   TimePoint provisional_until{};
   /// Added to the opening timeout once, if the substation was stalled when that ended.

@@ -16,6 +16,23 @@ std::vector<T> take_first_items(std::span<const T>& remaining, std::size_t count
   return {part.begin(), part.end()};
 }
 
+/// Each part fits a datagram.
+std::vector<Selection> split_selection(const Selection& selection) {
+  std::vector<Selection> parts;
+  std::span<const SelectedFeeder> feeders = selection.feeders;
+  std::span<const SelectedUnit> units = selection.units;
+  do {
+    parts.push_back({selection.report, selection.version, selection.default_table,
+                     take_first_items(feeders, Selection::max_feeder_count),
+                     take_first_items(units, Selection::max_unit_count)});
+  } while (!feeders.empty() || !units.empty());
+  return parts;
+}
+
+bool has_target(const Selection& selection) {
+  return !selection.feeders.empty() || !selection.units.empty();
+}
+
 }  // namespace
 
 SelectionLog::SelectionLog(const BreakerBank& breakers, const UnitBank& units,
@@ -38,6 +55,7 @@ void SelectionLog::record_selection(const EventRecord& report, Version version,
   for (const FeederId feeder : feeders) {
     if (std::ranges::count(selection.feeders, feeder, &SelectedFeeder::feeder) == 0) {
       selection.feeders.push_back({feeder, breakers_.get_position(feeder)});
+      has_changed_ = true;
     }
   }
 }
@@ -51,6 +69,7 @@ void SelectionLog::record_units(const EventRecord& report, Version version, cons
   for (const UnitId unit : units) {
     if (std::ranges::count(selection.units, unit, &SelectedUnit::unit) == 0) {
       selection.units.push_back({unit, units_.get_position(unit)});
+      has_changed_ = true;
     }
   }
 }
@@ -59,8 +78,7 @@ Selection& SelectionLog::find_or_add_selection(const EventRecord& report, Versio
                                                TimePoint now) {
   auto entry = std::ranges::find_if(entries_, [&](const Entry& other) {
     return other.due_at != no_deadline && is_same_loss(other.selection.report, report) &&
-           (other.selection.version == version ||
-            (other.selection.feeders.empty() && other.selection.units.empty()));
+           (other.selection.version == version || !has_target(other.selection));
   });
   if (entry == entries_.end()) {
     entry = std::ranges::find(entries_, no_deadline, &Entry::due_at);
@@ -88,8 +106,19 @@ void SelectionLog::move_provisional_selection(const EventRecord& report, Version
       entry.selection.report = report;
       entry.selection.version = version;
       entry.is_provisional = false;
+      has_changed_ |= has_target(entry.selection);
     }
   }
+}
+
+std::vector<Selection> SelectionLog::list_pending_statements() const {
+  std::vector<Selection> statements;
+  for (const Entry& entry : entries_) {
+    if (has_target(entry.selection) && !entry.is_provisional) {
+      std::ranges::move(split_selection(entry.selection), std::back_inserter(statements));
+    }
+  }
+  return statements;
 }
 
 bool SelectionLog::queue_statements(ConfirmationQueue& confirmations, TimePoint now) {
@@ -98,15 +127,10 @@ bool SelectionLog::queue_statements(ConfirmationQueue& confirmations, TimePoint 
     if (now < due_at) {
       continue;
     }
-    std::span<const SelectedFeeder> feeders = selection.feeders;
-    std::span<const SelectedUnit> units = selection.units;
-    do {
-      confirmations.add_statement(
-          Selection{selection.report, selection.version, selection.default_table,
-                    take_first_items(feeders, Selection::max_feeder_count),
-                    take_first_items(units, Selection::max_unit_count)},
-          now);
-    } while (!feeders.empty() || !units.empty());
+    for (Selection& part : split_selection(selection)) {
+      confirmations.add_statement(std::move(part), now);
+    }
+    has_changed_ |= is_provisional && has_target(selection);
     selection.units.clear();
     selection.feeders.clear();
     due_at = no_deadline;

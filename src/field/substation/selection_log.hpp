@@ -26,6 +26,10 @@ class SelectionLog {
   void mark_provisional(const EventRecord& report, Version version);
   /// Gives such a selection, if the event has one, the report and the version. It is then final.
   void move_provisional_selection(const EventRecord& report, Version version);
+  /// Whether a selection has gained a target or has become final since the last call.
+  bool take_change() { return std::exchange(has_changed_, false); }
+  /// The selections with a target that are not due yet, as the journal stores them.
+  std::vector<Selection> list_pending_statements() const;
   /// Moves the selections that are due to confirmations. Returns whether there were any.
   bool queue_statements(ConfirmationQueue& confirmations, TimePoint now);
   TimePoint get_deadline() const;
@@ -46,6 +50,7 @@ class SelectionLog {
   const UnitBank& units_;
   TableId default_table_;
   std::vector<Entry> entries_;
+  bool has_changed_ = false;
 };
 
 }  // namespace ras

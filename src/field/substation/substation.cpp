@@ -44,6 +44,7 @@ SubstationNode::SubstationNode(NodeId self, SchemeLayout layout, ZoneId zone,
   set_alarm(FieldAlarm::disk_failure, !journal_.load_file(stored.journal, clocks.wall));
   outputs_.adopt_switch(std::max(initial_switch_, journal_.get_durable_switch()));
   breakers_.restore_openings(journal_.get_stored_openings());
+  units_.restore_openings(journal_.get_stored_unit_openings());
   local_default_.restore_loss(journal_.get_default_loss_kw(), journal_.get_default_history());
   events_.reserve_events(TripEngine::reserved_event_count);
   // The first use of the local default can raise the degraded alarm.
@@ -152,6 +153,7 @@ void SubstationNode::evaluate_events(TimePoint now) {
   if (trips_.trip_targets(is_degraded(now), now)) {
     declare_degraded();
   }
+  journal_selections(now);
 }
 
 void SubstationNode::complete_request(TableRequest& request) const {
@@ -292,12 +294,16 @@ void SubstationNode::process_samples(std::span<const PointSample> samples, TimeP
     }
     process_frequency(frequency, received_at, now);
   }
-  for (const UncommandedOpening& opening : breakers_.take_uncommanded_openings()) {
-    confirmations_.add_statement(opening, now);
-  }
-  if (breakers_.take_opening_change()) {
-    journal_.get_file_state().mark_changed(now + timing::trip_deadline);
-  }
+  const auto state_openings = [&](auto& bank) {
+    for (const UncommandedOpening& opening : bank.take_uncommanded_openings()) {
+      confirmations_.add_statement(opening, now);
+    }
+    if (bank.take_opening_change()) {
+      journal_.get_file_state().mark_changed(now + timing::trip_deadline);
+    }
+  };
+  state_openings(breakers_);
+  state_openings(units_);
   equipment_clock_.translate_times(telemetry, clock_, received_at);
   send_telemetry(telemetry, has_changed, clock_.get_monotonic(now));
 }
@@ -372,7 +378,7 @@ void SubstationNode::queue_statements(TimePoint now) {
   std::vector<CommandedTrip> outcomes = breakers_.take_outcomes(now);
   std::ranges::move(units_.take_outcomes(now), std::back_inserter(outcomes));
   for (const CommandedTrip& trip : outcomes) {
-    confirmations_.add_trip(trip.record, trip.event, now);
+    confirmations_.add_trip(trip.record, trip.event, now, trip.is_restored);
     // A trip is journalled once the other substations' trips are past their deadline.
     journal_.get_file_state().mark_changed(now + timing::trip_deadline);
   }
@@ -380,6 +386,13 @@ void SubstationNode::queue_statements(TimePoint now) {
     // Without a table, no other write is to be expected.
     journal_.mark_new_statement(
         is_degraded(now) ? now : now + SubstationParameters::statement_write_delay);
+  }
+  journal_selections(now);
+}
+
+void SubstationNode::journal_selections(TimePoint now) {
+  if (selections_.take_change()) {
+    journal_.get_file_state().mark_changed(now + timing::trip_deadline);
   }
 }
 
@@ -409,11 +422,16 @@ void SubstationNode::journal_default_state(TimePoint now) {
                             now);
 }
 
+void SubstationNode::write_journal() {
+  actions_.writes.push_back(
+      {StoredFile::journal, journal_.encode_content(breakers_, units_, selections_)});
+}
+
 void SubstationNode::write_files(TimePoint now) {
   journal_default_state(now);
   journal_.get_file_state().set_has_table(tables_.find_usable(now) != nullptr);
-  if (auto content = journal_.start_write(breakers_, now)) {
-    actions_.writes.push_back({StoredFile::journal, std::move(*content)});
+  if (journal_.start_write(now)) {
+    write_journal();
   }
   if (default_state_.start_write(now)) {
     actions_.writes.push_back({StoredFile::default_table, local_default_file_});
@@ -434,7 +452,7 @@ void SubstationNode::handle_stop(Duration monotonic) {
   for (const FeederId feeder : breakers_.get_feeders()) {
     breakers_.set_pickup(feeder, std::nullopt);
   }
-  actions_.writes.push_back({StoredFile::journal, journal_.encode_content(breakers_)});
+  write_journal();
 }
 
 void SubstationNode::handle_write_result(StoredFile file, bool is_durable, Duration monotonic) {

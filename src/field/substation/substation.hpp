@@ -73,6 +73,8 @@ class SubstationNode final : public FieldNode {
   void journal_pickups(TimePoint now);
   void queue_statements(TimePoint now);
   void journal_default_state(TimePoint now);
+  void journal_selections(TimePoint now);
+  void write_journal();
   void write_files(TimePoint now);
 
   OutputGate outputs_{actions_.commands};

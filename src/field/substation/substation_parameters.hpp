@@ -120,8 +120,9 @@ struct SubstationParameters {
 
   /// Longer than the lives of a close order and of an event together.
   static constexpr Duration min_reclose_uptime = 2s;
-  /// The table that covers an event causes a write by then, which then includes the statements.
-  static constexpr Duration statement_write_delay = 4s;
+  /// For an empty selection, which every substation can state at once. Its acknowledgement normally
+  /// comes first, and saves the write.
+  static constexpr Duration statement_write_delay = 1s;
   /// For this long, a further blocked shed takes a blocked trip's feeder to be open.
   static constexpr Duration blocked_trip_life = 10s;
 

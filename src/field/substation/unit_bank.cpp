@@ -6,15 +6,31 @@
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
-namespace {}  // namespace
 
 UnitBank::UnitBank(std::span<const UnitConfig> units) : breakers_(units.size()) {
   std::ranges::transform(units, std::back_inserter(units_), &UnitConfig::unit);
   std::ranges::sort(units_);
   for (const UnitConfig& config : units) {
-    breakers_[get_index(config.unit)].pending_trips =
+    Breaker& breaker = breakers_[get_index(config.unit)];
+    breaker.opening = OpeningTracker(get_generator_index(config.unit));
+    breaker.pending_trips =
         PendingTrips(std::max<Duration>(config.response_time, timing::breaker_time) +
                      SubstationParameters::position_delay);
+  }
+}
+
+std::vector<OpeningTracker::State> UnitBank::list_openings() const {
+  std::vector<OpeningTracker::State> states(breakers_.size());
+  std::ranges::transform(breakers_, states.begin(),
+                         [](const Breaker& breaker) { return breaker.opening.get_state(); });
+  return states;
+}
+
+void UnitBank::restore_openings(std::span<const OpeningTracker::State> states) {
+  for (const OpeningTracker::State& state : states) {
+    if (const UnitId unit{state.opening.feeder}; has_unit(unit)) {
+      breakers_[get_index(unit)].opening = OpeningTracker(state);
+    }
   }
 }
 
@@ -33,6 +49,12 @@ bool UnitBank::observe(const PointSample& sample, TimePoint received_at, TimePoi
       return breaker.pending_trips.has_failed_finally(pending, received_at);
     });
   }
+  if (auto opening = breaker.opening.find_uncommanded_opening(sample, received_at)) {
+    opening->actuator = unit;
+    opening->load_mw = breaker.output_mw;
+    uncommanded_openings_.push_back(*opening);
+  }
+  has_opening_changed_ |= breaker.opening.observe_sample(sample, received_at);
   if (std::exchange(breaker.position, position) == position) {
     return false;
   }
@@ -55,6 +77,11 @@ void UnitBank::trip(const BreakerCommand& command, const std::optional<EventReco
   BreakerCommand trip_command = command;
   trip_command.action = BreakerAction::trip;
   const bool is_sent = outputs.send_command(trip_command);
+  if (is_sent) {
+    breaker.opening.record_trip_command(
+        breaker.position != EarlierPosition::unknown, breaker.output_mw,
+        command.expires_at + breaker.pending_trips.get_opening_timeout(), now);
+  }
   breaker.last_trip = {{command.actuator, command.event, command.version, command.cause,
                         is_sent ? TripOutcome::tripped : TripOutcome::blocked, now,
                         breaker.output_mw, breaker.position},
@@ -93,6 +120,7 @@ void UnitBank::restart_timers(TimePoint now) {
 
 void UnitBank::shift_pending_trips(Duration step) {
   for (Breaker& breaker : breakers_) {
+    breaker.opening.shift_times(step);
     breaker.pending_trips.shift_times(step);
   }
 }

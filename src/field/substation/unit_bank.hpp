@@ -4,8 +4,9 @@
 
 namespace ras {
 
-/// The breakers of a substation's registered units: their positions, their trip commands and the
-/// outcome of each. It has no way to close one, since only the plant can synchronize a unit.
+/// The breakers of a substation's registered units: their positions, their trip commands, the
+/// outcome of each, and their openings with no command. It has no way to close one, since only the
+/// plant can synchronize a unit.
 class UnitBank {
  public:
   explicit UnitBank(std::span<const UnitConfig> units);
@@ -27,6 +28,14 @@ class UnitBank {
   /// PendingTrips::add_command.
   void trip(const BreakerCommand& command, const std::optional<EventRecord>& event, TimePoint now,
             OutputGate& outputs, bool is_provisional = false);
+  /// As for BreakerBank. The feeder of each state is the unit's index.
+  std::vector<OpeningTracker::State> list_openings() const;
+  void restore_openings(std::span<const OpeningTracker::State> states);
+  bool take_opening_change() { return std::exchange(has_opening_changed_, false); }
+  std::vector<UncommandedOpening> take_uncommanded_openings() {
+    return std::exchange(uncommanded_openings_, {});
+  }
+
   void confirm_version(UnitId unit, Version version, TimePoint now);
   /// Returns the trips whose outcome has become known or has changed.
   std::vector<CommandedTrip> take_outcomes(TimePoint now);
@@ -42,6 +51,7 @@ class UnitBank {
     /// The last value while the breaker was closed.
     float output_mw = 0;
     std::optional<CommandedTrip> last_trip;
+    OpeningTracker opening;
     PendingTrips pending_trips;
   };
 
@@ -53,6 +63,8 @@ class UnitBank {
   UnitSet units_;
   /// Parallel to units_.
   std::vector<Breaker> breakers_;
+  std::vector<UncommandedOpening> uncommanded_openings_;
+  bool has_opening_changed_ = false;
 };
 
 }  // namespace ras

@@ -179,7 +179,7 @@ enum class EarlierPosition : std::uint8_t { unknown, closed, open };
 enum class TripEvidence : std::uint8_t {
   command,  ///< The substation's record of its command.
   pickup,   ///< Its journal had a stage's pickup, and it found the breaker open at its start.
-  order,    ///< A committed order names the feeder, and the substation found it open at its start.
+  order,    ///< A committed order names the breaker, and the substation found it open at its start.
 };
 
 struct TripRecord {
@@ -237,18 +237,21 @@ struct Selection {
 
 /// A breaker has opened, and its substation knows of no command.
 struct UncommandedOpening {
-  FeederId feeder = 0;
+  static constexpr std::size_t min_field_count = 5;
+
+  /// A unit only from format level 2.
+  ActuatorId actuator;
   /// The latest closed position; the epoch if none is known.
   TimePoint closed_at{};
   /// The first open position.
   TimePoint opened_at{};
   /// False if that was the first position since the substation's start.
   bool is_observed = true;
-  /// The feeder's last measurement, or 0.
+  /// The last measurement of a feeder's load or a unit's output, or 0.
   float load_mw = 0;
 
   bool operator==(const UncommandedOpening&) const = default;
-  RAS_FIELDS(feeder, closed_at, opened_at, is_observed, load_mw)
+  RAS_FIELDS(actuator.index, closed_at, opened_at, is_observed, load_mw, actuator.kind)
 };
 
 /// What a field node has done or seen, besides a trip; an EventRecord is a detector's own report.

@@ -166,7 +166,7 @@ TEST_F(RaftStoreTest, KeepsACopyOfALogWithAnInvalidEntry) {
 
 TEST_F(RaftStoreTest, RefusesANewerFormat) {
   RaftStore(directory_).write_durably(make_append(1, 1));
-  Database(database_path_).execute("PRAGMA user_version = 4");
+  Database(database_path_).execute("PRAGMA user_version = 5");
   EXPECT_THROW(RaftStore(directory_).load_state(), InputError);
   EXPECT_TRUE(fs::exists(database_path_));
 }

@@ -59,7 +59,7 @@ def test_upgrade_in_the_documented_order_keeps_protection_and_records(scheme):
     upgrade = scheme.read_upgrade("status")
     assert upgrade["format_level"] == scheme.released_level
     assert upgrade["outdated_nodes"] == ["substation:2"]
-    status, _, error = scheme.call_rasctl("monitor-only", "on", "-m", "Pilot")
+    status, _, error = scheme.call_rasctl("monitor-only", "on", "--yes", "-m", "Pilot")
     assert status == 1 and "needs format level 2" in error
     scheme.check_nothing_is_malformed()
 

@@ -22,25 +22,32 @@ std::uint32_t find_or_add_site(GridModel& model, SubstationId substation) {
 
 }  // namespace
 
-void add_contingency(GridModel& model, ContingencyKind kind, std::uint32_t element) {
+std::string derive_contingency_name(const GridModel& model, ContingencyKind kind,
+                                    std::uint32_t element) {
   const std::string& key = kind == ContingencyKind::line ? model.branches[element].asset_key
                                                          : model.generators[element].asset_key;
   const std::string label = key.empty() ? std::to_string(element) : key;
-  std::string name;
+  const auto get_name = [&](BusIndex bus) {
+    return model.substations[model.buses[bus].substation].name;
+  };
+  if (kind == ContingencyKind::line) {
+    return fmt::format("Line {} {} - {}", label, get_name(model.branches[element].from_bus),
+                       get_name(model.branches[element].to_bus));
+  }
+  return fmt::format("{} {} at {}", kind == ContingencyKind::generator ? "Unit" : "Interconnector",
+                     label, get_name(model.generators[element].bus));
+}
+
+void add_contingency(GridModel& model, ContingencyKind kind, std::uint32_t element) {
   std::vector<SubstationId> ends;
   if (kind == ContingencyKind::line) {
     ends = {model.buses[model.branches[element].from_bus].substation,
             model.buses[model.branches[element].to_bus].substation};
-    name = fmt::format("Line {} {} - {}", label, model.substations[ends[0]].name,
-                       model.substations[ends[1]].name);
   } else {
     ends = {model.buses[model.generators[element].bus].substation};
-    name =
-        fmt::format("{} {} at {}", kind == ContingencyKind::generator ? "Unit" : "Interconnector",
-                    label, model.substations[ends[0]].name);
   }
-  model.contingencies.push_back(
-      {std::move(name), kind, element, find_or_add_site(model, ends.front())});
+  model.contingencies.push_back({derive_contingency_name(model, kind, element), kind, element,
+                                 find_or_add_site(model, ends.front())});
   if (ends.back() != ends.front()) {
     model.contingencies.back().remote_detector_site = find_or_add_site(model, ends.back());
   }

@@ -6,6 +6,9 @@
 
 namespace ras {
 
+/// The name that add_contingency gives. It includes those of the substations.
+std::string derive_contingency_name(const GridModel& model, ContingencyKind kind,
+                                    std::uint32_t element);
 /// Appends a contingency for the branch or generator, with a detector site at its substation. A
 /// branch has its site at its from end, and its remote site at its to end.
 void add_contingency(GridModel& model, ContingencyKind kind, std::uint32_t element);

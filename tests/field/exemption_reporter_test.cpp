@@ -31,13 +31,20 @@ TEST(ExemptionReporter, RotatesThroughMoreFeedersThanFit) {
   EXPECT_THAT(collect_reported_feeders(reporter, 3), testing::SizeIs(72));
 }
 
-TEST(ExemptionReporter, ReportsAReplacedDefaultForALimitedTime) {
+TEST(ExemptionReporter, ReportsDroppedExemptionsUntilALaterDefaultHasThem) {
   ExemptionReporter reporter;
   reporter.adopt_default({{TimePoint(2s)}, {1}, {2}});
-  reporter.adopt_default({{TimePoint(1s)}, {3}, {}});
-  EXPECT_THAT(collect_reported_feeders(reporter, ExemptionReporter::retained_report_count),
-              testing::ElementsAre(1, 2, 3));
-  EXPECT_THAT(collect_reported_feeders(reporter, 2), testing::ElementsAre(3));
+  EXPECT_TRUE(reporter.adopt_default({{TimePoint(1s)}, {3}, {}}));
+  collect_reported_feeders(reporter, 10'000);
+  EXPECT_THAT(collect_reported_feeders(reporter, 2), testing::ElementsAre(1, 2, 3));
+  reporter.adopt_default({{TimePoint(3s)}, {}, {}});
+  EXPECT_THAT(collect_reported_feeders(reporter, 2), testing::ElementsAre(1, 2, 3));
+
+  ExemptionReporter restarted;
+  restarted.restore_dropped(reporter.get_dropped());
+  EXPECT_THAT(collect_reported_feeders(restarted, 2), testing::ElementsAre(1, 2, 3));
+  EXPECT_TRUE(restarted.adopt_default({{TimePoint(4s)}, {1, 3}, {2}}));
+  EXPECT_THAT(restarted.get_dropped(), testing::IsEmpty());
 }
 
 }  // namespace

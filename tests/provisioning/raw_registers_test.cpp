@@ -92,6 +92,42 @@ TEST_F(RawRegisters, ARegisterDefinesSubstationsAndZones) {
               testing::ThrowsMessage<InputError>(testing::HasSubstr("substations.csv:3: zone")));
 }
 
+TEST_F(RawRegisters, ASubstationKeepsItsIdIfItsFirstBusChanges) {
+  const GridModel model = load_model();
+  source.sections["BUS"].insert(0, "5,'NORTH LV',20,1,1,1\n");
+  source.sections["TRANSFORMER"] +=
+      "10,5,0,'1'\n0,0.2,100\n" + source.format_winding("1,0,0") + "1,0\n";
+  const GridModel changed = change_model(model);
+  EXPECT_EQ(changed.substations.size(), model.substations.size());
+  EXPECT_EQ(changed.generators.size(), model.generators.size());
+  EXPECT_EQ(changed.buses[find_key(changed.buses, "5")].substation,
+            model.buses[find_key(model.buses, "10")].substation);
+}
+
+TEST_F(RawRegisters, AnInterconnectorOfTheRegisterIsLeftOutOfTheFittedDynamics) {
+  files.overrides.dynamics_file =
+      write_text(directory, "case.dyr",
+                 "10 'GENCLS' 1 5 0 /\n10 'TGOV1' 1 0.05 0.5 1 0 2 8 0 /\n20 'GENCLS' G1 4 2 /\n20 "
+                 "'TGOV1' G1 0.05 0.2 1 0 1 1 0 /\n");
+  const GridModel with_governor = load_model();
+  files.contingencies_file = write_text(directory, "contingencies.csv",
+                                        "contingency,kind,asset_key\nEast,interconnector,20_G1\n");
+  const GridModel model = load_model();
+  files.overrides.interconnector_keys = {"20_G1"};
+  EXPECT_EQ(format_grid(model), format_grid(load_model()));
+  EXPECT_NE(model.frequency.load_damping_pu, with_governor.frequency.load_damping_pu);
+
+  // Without the dynamics, the fit cannot be repeated.
+  files.overrides.dynamics_file.clear();
+  EXPECT_THAT([&] { change_model(with_governor); },
+              testing::ThrowsMessage<InputError>(testing::HasSubstr("add --dynamics")));
+  files.overrides = {};
+  files.grid_file.clear();
+  EXPECT_THAT(
+      [&] { load_scheme(files, with_governor); },
+      testing::ThrowsMessage<InputError>(testing::HasSubstr("counts the machine's governor")));
+}
+
 TEST_F(RawRegisters, AChangedCaseKeepsEachIdWithItsKey) {
   files.contingencies_file = write_text(directory, "contingencies.csv",
                                         "contingency,kind,asset_key\nEast,generator,20_G1\n");

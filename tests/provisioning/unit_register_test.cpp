@@ -175,5 +175,58 @@ TEST_F(UnitRegisterTest, ArgumentNamesOneUnit) {
               ThrowsMessage<InputError>(HasSubstr("'3' is not a generator's ID")));
 }
 
+class MovedUnit : public UnitRegisterTest {
+ protected:
+  /// Registers generators 1 and 2, and inhibits the second.
+  void assign_keys(const std::array<std::string, 3>& keys) {
+    for (std::size_t index = 0; index < keys.size(); ++index) {
+      model.generators[index].asset_key = keys[index];
+    }
+    model.trippable_units = {{UnitId{1}}, {UnitId{2}}};
+    model.max_generation_trip_mw = 100;
+    settings.inhibited_units = {UnitId{2}};
+  }
+
+  void commit_model(const GridModel& successor) {
+    settings = convert_settings(model, successor, settings);
+    model = successor;
+  }
+
+  /// Generator 2 leaves service, and generator 3 enters at the third bus.
+  void move_unit(const std::string& key) {
+    GridModel proposed = model;
+    proposed.generators.push_back(proposed.generators[2]);
+    proposed.generators[2].is_retired = true;
+    proposed.generators[3].bus = 2;
+    proposed.generators[3].asset_key = key;
+    proposed.ac.reset();
+    proposed.trippable_units[1].generator = UnitId{3};
+    commit_model(merge_model(model, proposed));
+  }
+};
+
+TEST_F(MovedUnit, KeepsItsInhibitAndALiftedOneStaysLiftedInARollback) {
+  assign_keys({"G0", "G1", "G2"});
+  const GridModel first_model = model;
+  move_unit("g2");
+  EXPECT_THAT(settings.inhibited_units, ElementsAre(UnitId{2}, UnitId{3}));
+  set_unit_inhibit(UnitId{3}, false, settings);
+  commit_model(restore_model(model, first_model));
+  EXPECT_THAT(settings.inhibited_units, IsEmpty());
+}
+
+TEST_F(MovedUnit, IsInhibitedUnlessTwoOwnKeysShowThatItIsAnotherMachine) {
+  const GridModel first_model = model;
+  for (const auto& [keys, new_key, is_inhibited] :
+       {std::tuple(std::array<std::string, 3>{}, "", true),
+        std::tuple(std::array<std::string, 3>{"1_1", "2_1", "2_2"}, "3_1", true),
+        std::tuple(std::array<std::string, 3>{"G0", "G1", "G2"}, "G9", false)}) {
+    model = first_model;
+    assign_keys(keys);
+    move_unit(new_key);
+    EXPECT_EQ(std::ranges::count(settings.inhibited_units, UnitId{3}), is_inhibited) << new_key;
+  }
+}
+
 }  // namespace
 }  // namespace ras::rasctl

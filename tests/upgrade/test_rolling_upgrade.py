@@ -97,6 +97,15 @@ def test_old_controllers_run_upgraded_field_nodes_and_follow_an_upgraded_leader(
     scheme.check_nothing_is_malformed()
 
 
+def test_new_rasctl_keeps_exemptions_in_a_rollback_on_old_controllers(scheme):
+    scheme.run_rasctl("settings", "set", "gains.1=1.1", "inhibited_feeders.1=yes")
+    scheme.run_rasctl("settings", "rollback", "0")
+    settings = scheme.read_document("/settings")["settings"]
+    assert settings["gains"][1] == 1
+    assert settings["protected_feeders"] == [PROTECTED_FEEDER]
+    assert settings["inhibited_feeders"] == [1]
+
+
 def test_held_upgrade_is_rolled_back_with_nothing_lost(scheme):
     scheme.replace_node(CONTROLLERS[0], is_upgraded=True)
     wait_until(lambda: "controller:1" in scheme.read_document("/upgrade")["outdated_nodes"])

@@ -11,6 +11,7 @@
 #include "grid/change/model_merge.hpp"
 #include "grid/grid_file.hpp"
 #include "grid/import/case_derivation.hpp"
+#include "grid/scheme_design.hpp"
 
 namespace ras::rasctl {
 namespace {
@@ -89,6 +90,25 @@ void refuse_renumbered_circuits(const GridModel& proposed, const IdMap& ids,
   }
 }
 
+using IdPair = std::pair<std::uint32_t, std::uint32_t>;
+
+/// The pairs with the highest counts, each ID on each side at most once.
+std::vector<IdPair> match_by_shared_count(const std::map<IdPair, std::size_t>& shared_counts) {
+  std::vector<std::pair<IdPair, std::size_t>> candidates(shared_counts.begin(),
+                                                         shared_counts.end());
+  std::ranges::stable_sort(candidates, std::greater{},
+                           [](const auto& entry) { return entry.second; });
+  std::array<std::set<std::uint32_t>, 2> matched_ids;
+  std::vector<IdPair> matches;
+  for (const auto& [pair, count] : candidates) {
+    if (!matched_ids[0].contains(pair.first) && matched_ids[1].insert(pair.second).second) {
+      matched_ids[0].insert(pair.first);
+      matches.push_back(pair);
+    }
+  }
+  return matches;
+}
+
 /// A case only numbers its zones. One that current lacks takes the name of the zone, of those that
 /// the case lacks, with which it shares the most substations.
 void keep_zone_names(const GridModel& current, const IdMaps& ids, GridModel& imported) {
@@ -101,14 +121,8 @@ void keep_zone_names(const GridModel& current, const IdMaps& ids, GridModel& imp
       ++shared_counts[{zone, current.substations[id].zone}];
     }
   }
-  while (!shared_counts.empty()) {
-    const auto match = std::ranges::max_element(shared_counts, {}, [](const auto& entry) {
-                         return entry.second;
-                       })->first;
-    imported.zones[match.first].name = current.zones[match.second].name;
-    std::erase_if(shared_counts, [&](const auto& entry) {
-      return entry.first.first == match.first || entry.first.second == match.second;
-    });
+  for (const auto& [zone, current_zone] : match_by_shared_count(shared_counts)) {
+    imported.zones[zone].name = current.zones[current_zone].name;
   }
 }
 
@@ -139,6 +153,13 @@ void keep_unit_dynamics(const Generator& current, const SchemeFiles& files, std:
   if (current.is_interconnector && !unit.is_interconnector && !current.is_retired) {
     throw InputError("{0}: {1} {2} is an interconnector in service; add --interconnector {2}",
                      files.grid_file, kind, id);
+  }
+  if (unit.is_interconnector && !current.is_interconnector && current.governor_gain_mw_per_hz &&
+      files.overrides.dynamics_file.empty()) {
+    throw InputError(
+        "{}: {} {} becomes an interconnector, but the frequency model in service counts its "
+        "governor; add --dynamics",
+        files.grid_file, kind, id);
   }
   if (current.is_interconnector || unit.is_interconnector) {
     return;
@@ -201,6 +222,37 @@ void keep_feeder_values(const GridModel& current, const CsvTable* table, GridMod
       feeder.underfrequency_stage.reset();
     }
   }
+}
+
+std::vector<std::string> keep_substation_names(const GridModel& current, GridModel& imported) {
+  const IdMap ids = match_models(current, imported).substations;
+  const std::set<SubstationId> matched_ids(ids.begin(), ids.end());
+  std::map<std::string, SubstationId> unmatched_by_bus_key;
+  for (const Bus& bus : current.buses) {
+    if (!bus.asset_key.empty() && !matched_ids.contains(bus.substation) &&
+        !current.substations[bus.substation].is_retired) {
+      unmatched_by_bus_key[fold_name(bus.asset_key)] = bus.substation;
+    }
+  }
+  std::map<IdPair, std::size_t> shared_counts;
+  for (const Bus& bus : imported.buses) {
+    if (const auto known = unmatched_by_bus_key.find(fold_name(bus.asset_key));
+        known != unmatched_by_bus_key.end() && ids[bus.substation] >= current.substations.size()) {
+      ++shared_counts[{bus.substation, known->second}];
+    }
+  }
+  std::vector<std::string> notes;
+  for (const auto& [index, id] : match_by_shared_count(shared_counts)) {
+    const std::string& name = current.substations[id].name;
+    notes.push_back(
+        fmt::format("substation '{}' has the buses of '{}' in service, and keeps that name; "
+                    "--rename changes it",
+                    std::exchange(imported.substations[index].name, name), name));
+  }
+  for (Contingency& item : imported.contingencies) {
+    item.name = derive_contingency_name(imported, item.kind, item.element);
+  }
+  return notes;
 }
 
 void keep_zones(const GridModel& current, GridModel& imported) {

@@ -25,6 +25,11 @@ std::optional<std::uint64_t> find_deployed_revision(const std::string& grid_file
 /// column. table is the feeder register of proposed, or null.
 void keep_feeder_values(const GridModel& current, const CsvTable* table, GridModel& proposed);
 
+/// A case names a substation after its first bus, which can change. One whose name current lacks
+/// takes the name of the substation, of those that the case lacks, with which it shares the most
+/// keys of buses. Returns a note for each.
+std::vector<std::string> keep_substation_names(const GridModel& current, GridModel& imported);
+
 /// Gives imported the zones of current. A new substation joins the zone of a neighbour.
 void keep_zones(const GridModel& current, GridModel& imported);
 

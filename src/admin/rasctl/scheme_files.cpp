@@ -121,6 +121,35 @@ std::vector<std::optional<FeederId>> list_stated_ids(const CsvTable& table) {
   return ids;
 }
 
+/// The dynamics are fitted without the interconnectors, so the import must know those of the
+/// contingency register. That names the elements of an import, so a first one omits the dynamics.
+CaseOverrides add_registered_interconnectors(const SchemeFiles& files, const GridModel& base) {
+  CaseOverrides overrides = files.overrides;
+  if (overrides.dynamics_file.empty() || files.contingencies_file.empty() ||
+      is_json_grid(files.grid_file)) {
+    return overrides;
+  }
+  ImportOptions options{.feeder_count = 0,
+                        .omits_contingencies = true,
+                        .overrides = overrides,
+                        .csv_encoding = files.encoding};
+  options.overrides.dynamics_file.clear();
+  GridModel grid = import_case(files.grid_file, options).model;
+  if (!base.buses.empty()) {
+    keep_substation_names(base, grid);
+  }
+  const std::vector<Generator> imported_units = grid.generators;
+  const Register& kind = get_contingency_register();
+  kind.replace_elements(CsvTable::load(files.contingencies_file, files.encoding, kind.columns),
+                        grid);
+  for (std::size_t index = 0; index < imported_units.size(); ++index) {
+    if (grid.generators[index].is_interconnector && !imported_units[index].is_interconnector) {
+      overrides.interconnector_keys.push_back(imported_units[index].asset_key);
+    }
+  }
+  return overrides;
+}
+
 /// Those for which no file states whether they are protected. table is the register, or null.
 std::vector<FeederId> list_unclassified_feeders(const GridModel& grid, const SchemeFiles& files,
                                                 const CsvTable* table) {
@@ -159,12 +188,16 @@ std::pair<GridModel, Settings> load_scheme(const SchemeFiles& files, const GridM
       !(files.overrides.dynamics_file.empty() && files.overrides.substations_file.empty())) {
     throw InputError("--dynamics and --substation-register need the case, as --grid");
   }
-  ImportedGrid imported = files.grid_file.empty()
-                              ? ImportedGrid{base}
-                              : load_case(files.grid_file, files.overrides, files.encoding,
-                                          !files.contingencies_file.empty());
+  ImportedGrid imported =
+      files.grid_file.empty()
+          ? ImportedGrid{base}
+          : load_case(files.grid_file, add_registered_interconnectors(files, base), files.encoding,
+                      !files.contingencies_file.empty());
   GridModel grid = imported.model;
   if (!base.buses.empty() && !files.grid_file.empty() && !is_json_grid(files.grid_file)) {
+    for (const std::string& note : keep_substation_names(base, grid)) {
+      fmt::print(stderr, "note: {}: {}\n", files.grid_file, note);
+    }
     if (imported.has_derived_zones) {
       keep_zones(base, grid);
     }

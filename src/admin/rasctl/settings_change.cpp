@@ -86,11 +86,22 @@ void submit_rollback(Session& session, const ChangeOptions& options,
   const auto target =
       session.get_connection().find_json(fmt::format("/settings/history/{}", target_revision));
   const Json settings = convert_settings_to_json(current.settings);
+  bool has_other_exemptions = false;
   for (const char* const field : {"protected_feeders", "inhibited_feeders", "inhibited_units"}) {
     if (target && target->at("settings").value(field, Json()) != settings.value(field, Json())) {
+      has_other_exemptions = true;
       fmt::print(stderr, "note: revision {} had other {}, which a rollback does not change\n",
                  target_revision, field);
     }
+  }
+  // A controller of release 0.2 would roll the exemptions back too, so it gets the result instead.
+  if (has_other_exemptions &&
+      session.get_connection().fetch_json("/status").value("format_level", Json(0)) == 0) {
+    Settings restored = apply_settings_patch(
+        session.get_grid(), make_default_settings(session.get_grid()), target->at("settings"));
+    copy_exemptions(current.settings, restored);
+    submit_settings(session, options, current, restored);
+    return;
   }
   submit_request(session, options, current.revision, "POST", "/settings/rollback",
                  {{"target_revision", target_revision}});

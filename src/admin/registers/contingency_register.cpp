@@ -32,6 +32,12 @@ void replace_contingencies(const CsvTable& table, GridModel& grid) {
     }
     if (!is_line) {
       Generator& unit = grid.generators[element];
+      if (kind == ContingencyKind::interconnector && !unit.is_interconnector &&
+          unit.governor_gain_mw_per_hz) {
+        table.throw_error(row, "kind",
+                          "but the grid's frequency model counts the machine's governor; give the "
+                          "case with --dynamics, or set is_interconnector in the grid file");
+      }
       unit.is_interconnector = kind == ContingencyKind::interconnector;
       if (unit.is_interconnector) {
         unit.participation = unit.inertia_mw_s = 0;

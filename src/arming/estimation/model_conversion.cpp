@@ -57,6 +57,7 @@ void extend_ac_details(const GridModel& successor, AcDetails& details) {
 void carry_exemptions(const GridModel& model, const GridModel& successor, const AssetIndex& assets,
                       Settings& settings) {
   spread_exemptions(model, assets, settings);
+  carry_unit_inhibits(model, successor, settings);
   for (FeederId id = 0; id < successor.feeders.size(); ++id) {
     const Asset& asset = assets.get_asset(id);
     if (successor.feeders[id].is_protected && id == asset.get_feeder() &&

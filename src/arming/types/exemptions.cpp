@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/csv/csv_table.hpp"
 #include "base/errors.hpp"
 #include "base/sort_unique.hpp"
 #include "grid/trippable_units.hpp"
@@ -55,6 +56,13 @@ void set_exemptions_by_key(const AssetIndex& assets, std::string_view name, Feed
   }
 }
 
+/// A key such as 152_1 is that of a case, and changes if the machine moves.
+bool has_own_key(const Generator& unit) {
+  const std::size_t digit_count = unit.asset_key.find_first_not_of("0123456789");
+  return !unit.asset_key.empty() && !(digit_count > 0 && digit_count == unit.asset_key.find('_') &&
+                                      digit_count != std::string::npos);
+}
+
 }  // namespace
 
 void set_membership(std::vector<FeederId>& feeders, FeederId feeder, bool is_member) {
@@ -85,6 +93,47 @@ void set_unit_inhibit(UnitId unit, bool is_inhibited, Settings& settings) {
   std::erase(settings.inhibited_units, unit);
   if (is_inhibited) {
     settings.inhibited_units.insert(std::ranges::lower_bound(settings.inhibited_units, unit), unit);
+  }
+}
+
+void carry_unit_inhibits(const GridModel& model, const GridModel& successor, Settings& settings) {
+  const std::vector<Generator>& units = successor.generators;
+  const UnitSet inhibited = settings.inhibited_units;
+  const auto is_inhibited = [&](std::uint32_t id) {
+    return std::ranges::binary_search(inhibited, UnitId{id});
+  };
+  std::vector<std::uint32_t> entering;
+  std::vector<std::uint32_t> leaving;
+  std::vector<std::uint32_t> retired;
+  for (std::uint32_t id = 0; id < units.size(); ++id) {
+    const bool was_active = id < model.generators.size() && !model.generators[id].is_retired;
+    if (units[id].is_retired) {
+      (was_active ? leaving : retired).push_back(id);
+    } else if (!was_active) {
+      entering.push_back(id);
+    }
+  }
+  const auto list_same_asset = [&](std::vector<std::uint32_t> ids, std::uint32_t id) {
+    std::erase_if(ids, [&](std::uint32_t other) {
+      return units[id].asset_key.empty() ||
+             fold_name(units[other].asset_key) != fold_name(units[id].asset_key);
+    });
+    return ids;
+  };
+  for (const std::uint32_t id : entering) {
+    const std::vector<std::uint32_t> moved = list_same_asset(leaving, id);
+    const auto may_be_same_machine = [&](std::uint32_t other) {
+      return is_inhibited(other) && list_same_asset(entering, other).empty() &&
+             !(has_own_key(units[id]) && has_own_key(units[other]));
+    };
+    set_unit_inhibit(UnitId{id},
+                     !moved.empty()
+                         ? std::ranges::any_of(moved, is_inhibited)
+                         : is_inhibited(id) ||
+                               std::ranges::any_of(list_same_asset(retired, id), is_inhibited) ||
+                               (find_trippable_unit(successor, UnitId{id}) != nullptr &&
+                                std::ranges::any_of(leaving, may_be_same_machine)),
+                     settings);
   }
 }
 

@@ -25,6 +25,11 @@ void mark_unclassified(const Asset& asset, Settings& settings);
 /// An inhibit outlasts the unit's registration, so that no change of the model lifts it.
 void set_unit_inhibit(UnitId unit, bool is_inhibited, Settings& settings);
 
+/// Gives each generator that enters service in successor the inhibit of its asset: that of the
+/// generator with its key. If an inhibited one leaves service with no such successor, the
+/// registered units that enter with no key of their own can be that machine, and are inhibited.
+void carry_unit_inhibits(const GridModel& model, const GridModel& successor, Settings& settings);
+
 /// Replaces the exemptions of settings with those of source.
 void copy_exemptions(const Settings& source, Settings& settings);
 /// Adds those of source.

@@ -1,47 +1,79 @@
 #include "field/substation/exemption_reporter.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace ras {
 namespace {
 
-bool includes_exemptions(const HeldExemptions& first, const HeldExemptions& second) {
-  return std::ranges::includes(first.protected_feeders, second.protected_feeders) &&
-         std::ranges::includes(first.inhibited_feeders, second.inhibited_feeders);
+std::size_t count_exemptions(const HeldExemptions& held) {
+  return held.protected_feeders.size() + held.inhibited_feeders.size();
+}
+
+/// Returns whether held had any of removed.
+bool remove_exemptions(const HeldExemptions& removed, HeldExemptions& held) {
+  std::size_t removed_count = 0;
+  for (const auto list : {&HeldExemptions::protected_feeders, &HeldExemptions::inhibited_feeders}) {
+    removed_count += std::erase_if(held.*list, [&](FeederId feeder) {
+      return std::ranges::binary_search(removed.*list, feeder);
+    });
+  }
+  return removed_count > 0;
+}
+
+/// The part of source for the report with this index, in rotation.
+HeldExemptions select_part(const HeldExemptions& source, std::size_t report_index) {
+  HeldExemptions part{source.default_table};
+  const std::size_t protected_count = source.protected_feeders.size();
+  const std::size_t count = count_exemptions(source);
+  const std::size_t part_size = std::min(count, HeldExemptions::max_feeder_count);
+  for (std::size_t offset = 0; offset < part_size; ++offset) {
+    if (const std::size_t index = (report_index * part_size + offset) % count;
+        index < protected_count) {
+      part.protected_feeders.push_back(source.protected_feeders[index]);
+    } else {
+      part.inhibited_feeders.push_back(source.inhibited_feeders[index - protected_count]);
+    }
+  }
+  return part;
 }
 
 }  // namespace
 
-void ExemptionReporter::adopt_default(HeldExemptions exemptions) {
-  const bool is_provisioned = current_.default_table.snapshot_time == TimePoint{};
-  if (!includes_exemptions(exemptions, current_) && !is_provisioned) {
-    replaced_ = std::move(current_);
-    remaining_report_count_ = retained_report_count;
+bool ExemptionReporter::adopt_default(HeldExemptions exemptions) {
+  HeldExemptions replaced = std::exchange(current_, std::move(exemptions));
+  remove_exemptions(current_, replaced);
+  bool has_changed = false;
+  for (HeldExemptions& dropped : dropped_) {
+    has_changed |= remove_exemptions(current_, dropped);
   }
-  current_ = std::move(exemptions);
+  std::erase_if(dropped_,
+                [](const HeldExemptions& dropped) { return count_exemptions(dropped) == 0; });
+  const bool is_provisioned = replaced.default_table.snapshot_time == TimePoint{};
+  if (is_provisioned || count_exemptions(replaced) == 0) {
+    return has_changed;
+  }
+  if (dropped_.size() == max_dropped_count) {
+    dropped_.erase(dropped_.begin());
+  }
+  dropped_.push_back(std::move(replaced));
+  return true;
+}
+
+void ExemptionReporter::restore_dropped(std::vector<HeldExemptions> dropped) {
+  dropped_ = std::move(dropped);
+  adopt_default(current_);
 }
 
 void ExemptionReporter::add_report(Heartbeat& heartbeat) {
   if (heartbeat.failed_paths.size() > HeldExemptions::max_failed_path_count) {
     return;
   }
-  // They alternate, since a restore can lose either default.
-  const bool reports_replaced = remaining_report_count_ > 0 && remaining_report_count_ % 2 == 0;
-  remaining_report_count_ -= std::min(remaining_report_count_, 1U);
-  const HeldExemptions& source = reports_replaced ? replaced_ : current_;
-  std::size_t& next_index = next_indices_[reports_replaced ? 1 : 0];
-  const std::size_t protected_count = source.protected_feeders.size();
-  const std::size_t count = protected_count + source.inhibited_feeders.size();
-  if (count == 0) {
-    return;
-  }
-  HeldExemptions& report = heartbeat.exemptions.emplace(HeldExemptions{source.default_table});
-  for (std::size_t added = 0; added < std::min(count, HeldExemptions::max_feeder_count); ++added) {
-    if (const std::size_t index = next_index++ % count; index < protected_count) {
-      report.protected_feeders.push_back(source.protected_feeders[index]);
-    } else {
-      report.inhibited_feeders.push_back(source.inhibited_feeders[index - protected_count]);
-    }
+  const std::size_t source_count = dropped_.size() + (count_exemptions(current_) > 0 ? 1 : 0);
+  if (source_count > 0) {
+    const std::size_t turn = report_count_ % source_count;
+    heartbeat.exemptions = select_part(turn < dropped_.size() ? dropped_[turn] : current_,
+                                       report_count_++ / source_count);
   }
 }
 

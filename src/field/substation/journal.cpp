@@ -50,6 +50,7 @@ bool Journal::load_file(ByteView stored, TimePoint now) {
   default_history_ = content->default_history;
   stored_openings_ = content->openings;
   stored_unit_openings_ = content->unit_openings;
+  dropped_exemptions_ = content->dropped_exemptions;
   output_switch_ = durable_switch_ = content->output_switch;
   std::ranges::move(content->unacknowledged_unit_openings,
                     std::back_inserter(content->unacknowledged));
@@ -98,6 +99,11 @@ void Journal::set_default_loss(std::int64_t loss_kw, const DefaultHistory& histo
   }
 }
 
+void Journal::set_dropped_exemptions(std::vector<HeldExemptions> exemptions) {
+  dropped_exemptions_ = std::move(exemptions);
+  file_.mark_changed(TimePoint{});
+}
+
 void Journal::set_output_switch(const OutputSwitch& position, TimePoint now) {
   output_switch_ = position;
   file_.mark_changed(now);
@@ -109,6 +115,7 @@ Bytes Journal::encode_content(const BreakerBank& breakers, const UnitBank& units
                          newest_table_,    default_loss_kw_,
                          default_history_, breakers.list_openings(),
                          output_switch_,   units.list_openings()};
+  content.dropped_exemptions = dropped_exemptions_;
   std::ranges::partition_copy(
       confirmations_.get_items(), std::back_inserter(content.unacknowledged_unit_openings),
       std::back_inserter(content.unacknowledged), &ConfirmationQueue::Item::is_unit_opening);

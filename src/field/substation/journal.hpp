@@ -30,9 +30,12 @@ struct JournalContent {
   std::vector<OpeningTracker::State> unit_openings;
   /// Apart from unacknowledged, where release 0.3 would take each for a feeder's opening.
   std::vector<ConfirmationQueue::Item> unacknowledged_unit_openings;
+  /// See ExemptionReporter::get_dropped.
+  std::vector<HeldExemptions> dropped_exemptions;
 
   RAS_FIELDS(covered_counts, unacknowledged, removed_field, table, default_loss_kw, default_history,
-             openings, output_switch, unit_openings, unacknowledged_unit_openings)
+             openings, output_switch, unit_openings, unacknowledged_unit_openings,
+             dropped_exemptions)
 };
 
 Bytes encode_journal(const JournalContent& content);
@@ -71,7 +74,9 @@ class Journal {
   void set_default_loss(std::int64_t loss_kw, const DefaultHistory& history, bool has_table,
                         TimePoint now);
 
-  /// Schedules a write at once.
+  const std::vector<HeldExemptions>& get_dropped_exemptions() const { return dropped_exemptions_; }
+  /// Both schedule a write at once.
+  void set_dropped_exemptions(std::vector<HeldExemptions> exemptions);
   void set_output_switch(const OutputSwitch& position, TimePoint now);
   const OutputSwitch& get_durable_switch() const { return durable_switch_; }
 
@@ -101,6 +106,7 @@ class Journal {
   DefaultHistory default_history_;
   std::vector<OpeningTracker::State> stored_openings_;
   std::vector<OpeningTracker::State> stored_unit_openings_;
+  std::vector<HeldExemptions> dropped_exemptions_;
   TimePoint statement_due_at_ = no_deadline;
   FileState file_;
 };

@@ -44,6 +44,7 @@ SubstationNode::SubstationNode(NodeId self, SchemeLayout layout, ZoneId zone,
   set_alarm(FieldAlarm::disk_failure, !journal_.load_file(stored.journal, clocks.wall));
   outputs_.adopt_switch(std::max(initial_switch_, journal_.get_durable_switch()));
   breakers_.restore_openings(journal_.get_stored_openings());
+  exemption_reporter_.restore_dropped(journal_.get_dropped_exemptions());
   units_.restore_openings(journal_.get_stored_unit_openings());
   local_default_.restore_loss(journal_.get_default_loss_kw(), journal_.get_default_history());
   events_.reserve_events(TripEngine::reserved_event_count);
@@ -86,7 +87,9 @@ bool SubstationNode::adopt_default_table(const TableImage& image) {
   if (is_valid) {
     set_default_table(image.id);
     selections_.set_default_table(image.id);
-    exemption_reporter_.adopt_default(local_default_.list_exemptions());
+    if (exemption_reporter_.adopt_default(local_default_.list_exemptions())) {
+      journal_.set_dropped_exemptions(exemption_reporter_.get_dropped());
+    }
     overfrequency_relay_.set_default_time(image.id.snapshot_time);
     adopt_event_sources(image.header);
   }

@@ -1752,6 +1752,7 @@ components:
         kind: {enum: [opening, partial_loss, recovery], description: "The element's whole loss, a step of a supply's run-down, or its return."}
         power_mw: {type: [number, "null"], description: Before the change. Null if none was measured.}
         remaining_mw: {type: [number, "null"], description: After a partial loss or a recovery.}
+        lost_supply_mw: {type: [number, "null"], description: "What the main island has lost, if the table could not know that. It is 0, and nothing is shed, for a supply behind a radial line that has just opened, and for a radial line that has gained a parallel path."}
         detected_at_us: {type: integer}
         pinned_version: {type: integer}
         hold_ms: {type: number}
@@ -2002,6 +2003,7 @@ components:
         event_remaining_kw: {type: array, items: {type: [integer, "null"]}, description: "A supply's power after each step of a run-down, or after its return. Null if the element opened."}
         event_witness_kw: {type: array, items: {type: [integer, "null"]}, description: "The power before each event by a second source, or null."}
         event_manual_shed_kw: {type: array, items: {type: integer}, description: "For each event, the manual shed since its table's snapshot."}
+        event_lost_supply_kw: {type: array, items: {type: [integer, "null"]}, description: "Each event's lost_supply_mw, in kW."}
         event_commanded_by: {type: array, items: {type: [string, "null"]}, description: "Each event's commanded_by."}
         event_has_roster: {type: array, items: {type: boolean}, description: "Whether each event was shed for on its own side of a split WAN. It then adds nothing to a table's entry."}
         standing_contingencies: {type: array, items: *ids, description: "For each event of release 0.1: the earlier contingencies that counted with it in the local default's entry. Empty for later events."}

@@ -29,6 +29,7 @@ The [manual](../README.md#documentation) describes the product of today.
 - [Headroom after a recent loss](recent-loss-headroom.md)
 - [Tables that no longer describe the grid](outdated-tables.md)
 - [A radial line is a loss of supply](radial-lines.md)
+- [The detector states what a radial line has lost](stated-loss.md)
 - [Islands](islands.md)
 - [The safe import limit is a search with the table's own planner](import-limit.md)
 - [Ratings in MVA](ac-check.md)

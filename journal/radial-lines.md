@@ -18,7 +18,7 @@ Terms have no negative weight, so the rule had to change. The options, judged on
 | Drop a supply that follows its line | The least shed when load is behind the line. But a substation that hears the supply first opens more than the committed entry. |
 | **The highest level over the subsets with no member behind another** | Chosen: a maximum over subsets is monotone and independent of the order. It doubles the work for each such line, so only four branch. |
 
-The price: with load behind the line, the pair sheds for the supply's whole output and not for the net export, until the next table.
+The price: with load behind the line, the pair sheds for the supply's whole output and not for the net export, until the next table. [The stated loss](stated-loss.md) has since removed that for a supply that follows its line.
 
 **Load behind the line.** Its feeders cannot make up for the line. Credits with a gross loss would pass over them exactly, but would need the
 same in the local default's stack and in every bound. They are armed last instead, which overrides their priority while the line supplies the main island.

@@ -328,7 +328,8 @@ class RecordReader {
            read_power_kw("event_manual_shed_kw").value_or(0),
            record.contains("event_commanded_by") &&
                !record.at("event_commanded_by").at(index).is_null(),
-           record.contains("event_has_roster") && record.at("event_has_roster").at(index) == true});
+           record.contains("event_has_roster") && record.at("event_has_roster").at(index) == true,
+           read_power_kw("event_lost_supply_kw")});
     }
     for (const json& feeders : record.at("prefix_feeders")) {
       episode.prefix_feeders.push_back(read_feeders(feeders));

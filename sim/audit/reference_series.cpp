@@ -58,16 +58,25 @@ ReferenceTable::RuleInputs ReferenceTable::split_events(const std::vector<RuleEv
         series.get_start_kw() >= rule.min_power_kw &&
         (series.levels_kw.size() == 1 || series.get_start_kw() > 0)) {
       series.is_member = true;
-      inputs.members.push_back(event.contingency);
-      inputs.has_late_member |= series.find_lowest_kw() < series.get_start_kw();
+      if (rule.is_on_other_island) {
+        inputs.island_members.insert(event.contingency);
+      } else {
+        inputs.members.push_back(event.contingency);
+        inputs.has_late_member |= series.find_lowest_kw() < series.get_start_kw();
+      }
     }
     series.add_level(event);
   }
   const ContingencySet relieved(
       inputs.members.begin(),
       inputs.members.begin() + std::min(relieved_count, std::ssize(inputs.members)));
+  std::map<ContingencyId, std::int64_t> other_supplies;
+  std::vector<std::pair<ContingencyId, std::int64_t>> stated_losses;
   for (const auto& [id, list] : elements) {
     const Contingency& rule = get_rule(id);
+    if (rule.is_on_other_island) {
+      continue;
+    }
     for (const LevelSeries& series : list) {
       const std::int64_t start_kw = series.get_start_kw();
       const std::int64_t lowest_kw = series.find_lowest_kw();
@@ -91,8 +100,24 @@ ReferenceTable::RuleInputs ReferenceTable::split_events(const std::vector<RuleEv
       for (const ContingencyId line : inputs.members) {
         supply -= is_behind(id, line) ? contingencies_[line].supply : 0;
       }
+      other_supplies[id] += std::max<std::int64_t>(0, supply);
       inputs.other_supply += std::max<std::int64_t>(0, supply);
+      if (const auto lost_kw = series.first.step.lost_supply_kw) {
+        stated_losses.emplace_back(
+            id, std::min(convert_to_units(*lost_kw), rule.supply + rule.max_excess));
+      }
     }
+  }
+  for (auto [line, supply] : stated_losses) {
+    std::int64_t member_supply = 0;
+    for (const ContingencyId id : inputs.members) {
+      member_supply += is_behind(id, line) ? contingencies_[id].supply : 0;
+    }
+    for (const auto& [id, other_supply] : other_supplies) {
+      supply -= is_behind(id, line) ? other_supply : 0;
+    }
+    inputs.other_supply +=
+        std::max<std::int64_t>(0, supply - std::max(member_supply, contingencies_[line].supply));
   }
   inputs.known_surplus = convert_to_units(surplus_kw);
   return inputs;

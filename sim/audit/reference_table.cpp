@@ -53,6 +53,7 @@ ReferenceTable::ReferenceTable(const json& table)
     contingency.min_power_kw = item.value("min_power_kw", 0U);
     contingency.max_power_kw = item.value("max_power_kw", 0U);
     contingency.max_excess = item.value("max_excess", 0U);
+    contingency.is_on_other_island = item.value("is_on_other_island", false);
     if (contingency.min_power_kw > contingency.power_kw) {
       throw InputError("min_power_kw is {}, but must be at most power_kw, {}",
                        contingency.min_power_kw, contingency.power_kw);
@@ -289,8 +290,9 @@ std::pair<FeederSet, ContingencySet> ReferenceTable::evaluate_events(
             : count < events.size()) {
       continue;
     }
-    const auto [members, other_supply, known_surplus, has_late_member] = split_events(
-        {events.begin(), events.begin() + static_cast<std::ptrdiff_t>(count)}, relieved_count);
+    const auto [members, other_supply, known_surplus, has_late_member, island_members] =
+        split_events({events.begin(), events.begin() + static_cast<std::ptrdiff_t>(count)},
+                     relieved_count);
     const ContingencySet all = units_.drop_commanded_losses(members);
     if (!uses_running_maximum_) {
       for (relieved_count = std::ssize(members);
@@ -313,18 +315,21 @@ std::pair<FeederSet, ContingencySet> ReferenceTable::evaluate_events(
     }
     max_depth =
         std::max(max_depth, compute_balance_level(relieved, other_supply + later_supply).second);
-    entry.merge(select_feeders(relieved, other_supply + later_supply));
+    entry.merge(select_feeders(relieved, other_supply + later_supply, island_members));
   }
   return {entry, relieved};
 }
 
 FeederSet ReferenceTable::compute_full_entry(const std::vector<RuleEvent>& events) const {
   const RuleInputs inputs = split_events(events);
-  return select_feeders(units_.drop_commanded_losses(inputs.members), inputs.other_supply);
+  return select_feeders(units_.drop_commanded_losses(inputs.members), inputs.other_supply,
+                        inputs.island_members);
 }
 
-FeederSet ReferenceTable::select_feeders(const ContingencySet& armed,
-                                         std::int64_t other_supply) const {
+FeederSet ReferenceTable::select_feeders(const ContingencySet& armed, std::int64_t other_supply,
+                                         const ContingencySet& island_members) const {
+  ContingencySet members = armed;
+  members.insert(island_members.begin(), island_members.end());
   FeederSet entry;
   const auto select = [&](const FeederList& feeders, std::int64_t level) {
     for (const auto& [feeder, threshold] : feeders) {
@@ -337,7 +342,7 @@ FeederSet ReferenceTable::select_feeders(const ContingencySet& armed,
   for (const Constraint& constraint : constraints_) {
     std::int64_t level = 0;
     for (const Term& term : constraint.terms) {
-      level += std::ranges::includes(armed, term.contingencies) ? term.weight : 0;
+      level += std::ranges::includes(members, term.contingencies) ? term.weight : 0;
     }
     select(constraint.feeders, level);
   }

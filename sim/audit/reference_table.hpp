@@ -29,8 +29,9 @@ struct StepDetails {
   bool is_commanded = false;
   /// Its own side of a split has shed for it.
   bool has_roster = false;
+  std::optional<std::int32_t> lost_supply_kw;
 
-  bool adds_nothing() const { return is_commanded || has_roster; }
+  bool adds_nothing() const { return is_commanded || has_roster || lost_supply_kw == 0; }
 };
 
 /// An event as the rule takes it.
@@ -77,6 +78,7 @@ class ReferenceTable {
     std::int64_t max_excess = 0;
     /// Every radial line that it is behind.
     std::set<ContingencyId> radial_lines;
+    bool is_on_other_island = false;
   };
   struct Term {
     ContingencySet contingencies;
@@ -95,6 +97,8 @@ class ReferenceTable {
     std::int64_t other_supply = 0;
     std::int64_t known_surplus = 0;
     bool has_late_member = false;
+    /// The armed contingencies of other islands that have opened.
+    ContingencySet island_members;
   };
 
   /// reference_series.cpp has these two.
@@ -123,7 +127,8 @@ class ReferenceTable {
   /// What the members after the first relieved_count add to the balance.
   std::int64_t compute_later_supply(const std::vector<ContingencyId>& members,
                                     std::ptrdiff_t relieved_count) const;
-  FeederSet select_feeders(const ContingencySet& armed, std::int64_t other_supply) const;
+  FeederSet select_feeders(const ContingencySet& armed, std::int64_t other_supply,
+                           const ContingencySet& island_members) const;
   bool exceeds_cascade_limit(const ContingencySet& contingencies, int min_loss_count) const;
 
   bool uses_running_maximum_;

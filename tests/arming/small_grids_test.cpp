@@ -69,6 +69,74 @@ TEST_F(SmallGrid, LossOnAnotherIslandIsShedForThereAndNotOnTheMainOne) {
   EXPECT_EQ(get_assurance(compute().details, Contingencies{0, 1}), Assurance::verified);
 }
 
+TEST_F(SmallGrid, InterconnectorOfAnIslandWithNoGovernorShedsNothingOnTheMainOne) {
+  model.branches[0].is_in_service = false;
+  model.generators[1].output_mw = 700;
+  model.generators.push_back(
+      {.bus = 1, .output_mw = 100, .capacity_mw = 500, .is_interconnector = true});
+  model.contingencies.push_back({"link", ContingencyKind::interconnector, 2, 0});
+  reset_state();
+  settings.balance_margin_percent = 100;
+  const EventRecord loss{.id = {1, 1}, .power_kw = 100'000, .witness_kw = 100'000};
+  const ComputedTable running = compute();
+  EXPECT_THAT(list_entry_feeders(running.table, {&loss, 1}), testing::IsEmpty());
+  EXPECT_TRUE(is_alarmed(running.details, Contingencies{1}));
+
+  // After its return it supplies the same island.
+  snapshot.generators[2] = {.is_closed = false};
+  snapshot.returning_contingencies = {1};
+  EXPECT_THAT(list_entry_feeders(compute().table, {&loss, 1}), testing::IsEmpty());
+}
+
+TEST_F(SmallGrid, LossOnAnotherIslandGetsNoReliefOfTheMainOne) {
+  model.branches[1].emergency_rating_mw = 920;
+  separate_town();
+  settings.branch_margin_percent = 5;
+  settings.balance_margin_percent = 100;
+  model.feeders.resize(4);
+  model.feeders.insert(model.feeders.end(), 90, {"small", 2, 10});
+  snapshot = make_nominal_snapshot(model);
+  EXPECT_THAT(list_entry(compute(), {1}),
+              testing::AllOf(testing::Not(testing::IsEmpty()), Each(testing::Lt(4))));
+}
+
+TEST_F(SmallGrid, ReliefThatAnIslandsHighFrequencyWithholdsIsAlarmed) {
+  model.branches[0].is_in_service = false;
+  model.generators[1].output_mw = 700;
+  model.generators.push_back({3, 100, 400, 1, 2000});
+  model.substations.push_back({"island plant", 0});
+  model.buses.insert(model.buses.end(), {{3}, {0}});
+  model.branches.insert(model.branches.end(),
+                        {{3, 1, 0.02, 0, 90}, {3, 1, 0.02, 0, 90}, {0, 4, 0.02, 0, 3000}});
+  model.contingencies.push_back({"island circuit", ContingencyKind::line, 2, 0});
+  reset_state();
+  const ComputedTable quiet = compute();
+  ASSERT_THAT(list_entry(quiet, {1}), testing::SizeIs(1));
+  ASSERT_EQ(get_assurance(quiet.details, Contingencies{1}), Assurance::verified);
+
+  snapshot.island_frequencies = {{1, 51.45}};
+  const ComputedTable high = compute();
+  ASSERT_THAT(list_entry(high, {1}), testing::IsEmpty());
+  EXPECT_EQ(get_assurance(high.details, Contingencies{1}), Assurance::alarmed);
+  EXPECT_EQ(high.details.contingencies[1].armed_mw, 0);
+}
+
+TEST_F(SmallGrid, StormBudgetOfTheMainIslandWithholdsNothingOnAnother) {
+  separate_town();
+  settings.balance_margin_percent = 100;
+  ComputedTable computed = decode_computed_table(make_table_image(compute())).value();
+  StormBudget& storm = computed.table.common.storm;
+  storm.budget = 0;
+  storm.shared_relief = 1'000'000;
+  const std::vector<FeederId> island_entry = list_entry(computed, {1});
+  ASSERT_THAT(island_entry, testing::Not(testing::IsEmpty()));
+  for (const std::uint32_t assured_count : {0, 1}) {
+    storm.assured_count = assured_count;
+    EXPECT_THAT(list_entry(computed, {0, 1}), testing::IsSupersetOf(island_entry));
+  }
+  EXPECT_EQ(count_relieved_events(computed.table.common, Contingencies{1, 0}), 2);
+}
+
 TEST_F(SmallGrid, WhatIfSolvesTheFrequencyOfAnotherIsland) {
   separate_town();
   model.generators[3] = {1, 50, 150, 1, 600};

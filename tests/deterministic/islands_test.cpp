@@ -138,6 +138,16 @@ step = [{{at_s = 3, action = "trip", contingencies = [2, 10]}}, {{at_s = 7, acti
   EXPECT_THAT(is_in_area["close"], ElementsAre(false));
 }
 
+// The area is in zone 1, which is shed first. Two substations stay with the controllers.
+TEST(Islands, RosterOpensNoFeederOfAnotherIsland) {
+  IslandRun result = simulate_island(2, 30, R"(
+{at_s = 0.5, action = "set_settings", zone_priorities = "reverse"},
+{at_s = 12, action = "partition", nodes = ["controllers", "substation:10", "substation:11"]},
+{at_s = 26, action = "trip", contingencies = [0]})");
+  EXPECT_GT(result.main_mw["default"], 100);
+  EXPECT_FALSE(result.area_mw.contains("default"));
+}
+
 TEST(Islands, LocalDefaultShedsOnTheMainIslandOnlyForItsOwnLosses) {
   const auto simulate_losses = [](std::string_view contingencies) {
     return simulate_island(2, 38,

@@ -72,6 +72,21 @@ TEST(RadialTie, SecondTieIsShedForWhileTheFrequencyStillFalls) {
   }
 }
 
+// The snapshots are at 0.35 s of each period, and the infeed's report follows the tie's by 0.38 s.
+TEST(RadialTie, NextTableDoesNotShedAgainForTheInfeedsReport) {
+  const auto simulate_losses = [](double tie_s) {
+    return simulate_ties(11, fmt::format(R"(
+{{at_s = {}, action = "trip", contingencies = [10]}},
+{{at_s = 6.35, action = "trip", contingencies = [7]}})",
+                                         tie_s))
+        .cause_mw["table"];
+  };
+  const double expected_mw = simulate_losses(3.7);
+  for (const double tie_s : {4.0, 4.15, 4.3}) {
+    EXPECT_NEAR(simulate_losses(tie_s), expected_mw, 0.1 * expected_mw) << tie_s;
+  }
+}
+
 TEST(RadialTie, MakeupOrTheFrequencyLoopReplacesManyDeadTargets) {
   Outcome outcome = simulate_ties(12, R"(
 {at_s = 6.9, action = "kill", nodes = "substations:30%"},

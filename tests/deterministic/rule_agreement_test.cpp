@@ -47,10 +47,13 @@ void expect_agreement(const GridModel& model, const std::vector<ContingencyId>& 
                                            .manual_shed_kw = static_cast<std::uint32_t>(
                                                random() % 8 == 0 ? random() % 200'000 : 0)});
       record.commanded_by = random() % 16 == 0 ? std::optional(EventId{}) : std::nullopt;
+      if (random() % 4 == 0) {
+        record.lost_supply_kw = random() % 4 * 200'000;
+      }
       events.push_back({id,
                         record.power_kw.value_or(0),
                         {record.remaining_kw, record.witness_kw.value_or(0), record.manual_shed_kw,
-                         record.commanded_by.has_value()}});
+                         record.commanded_by.has_value(), false, record.lost_supply_kw}});
     }
     const std::vector<FeederId> entry = list_entry_feeders(computed.table, records);
     ASSERT_EQ(*entries.emplace(entry.begin(), entry.end()).first, reference.compute_entry(events))
@@ -70,6 +73,12 @@ TEST(RuleAgreement, HoldsForMonitoredUnitsAndThoseBehindARadialLine) {
   GridModel model = sim::generate_grid({60, 4, 300, 15, 0, 3}, 1);
   register_units({true, 200}, model);
   expect_agreement(model, {0, 15, 16, 18, 20, 23, 24, 26});
+}
+
+TEST(RuleAgreement, HoldsForAnotherIsland) {
+  GridModel model = sim::generate_grid({60, 4, 300, 15, 0, 0, 0.0}, 1);
+  model.branches[model.contingencies[15].element].is_in_service = false;
+  expect_agreement(model, {0, 15, 16, 17, 18});
 }
 
 }  // namespace

@@ -22,14 +22,17 @@ struct SplitOutcome {
   audit::PhysicalOutcome physical;
 };
 
-SplitOutcome simulate_split(std::string_view partition, int duration_s, std::string_view steps) {
-  SimulatedRun run = simulate_scenario(parse_scenario(fmt::format(R"(
+/// grid_keys follow those of the generated grid.
+SplitOutcome simulate_split(std::string_view partition, int duration_s, std::string_view steps,
+                            std::string_view grid_keys = "") {
+  SimulatedRun run =
+      simulate_scenario(parse_scenario(fmt::format(R"(
 duration_s = {}
 seed = 8801
-grid = {{substations = 60, zones = 6, feeders = 300, contingencies = 20}}
+grid = {{substations = 60, zones = 6, feeders = 300, contingencies = 20{}}}
 system = {{controllers = 3, telemetry_per_s = 1000}}
 step = [{{at_s = 1, action = "partition", {}}}, {}])",
-                                                                  duration_s, partition, steps)));
+                                                   duration_s, grid_keys, partition, steps)));
   EXPECT_THAT(run.findings.violations, testing::IsEmpty());
   SplitOutcome outcome{.physical = run.findings.physical_outcome};
   const auto& losses = run.records["detections"];
@@ -130,6 +133,26 @@ TEST_P(WanSplit, AnotherDetectorTakesOverFromTheCoordinator) {
 {{at_s = 22, action = "trip", contingencies = [0]}})",
                                                        side)));
   }
+}
+
+// Contingency 20 is the radial line of import 0, which reports the loss too.
+TEST_P(WanSplit, RadialLineAndItsImportAreShedForOnce) {
+  const auto simulate_shed_mw = [](ContingencyId id) {
+    return simulate_split(GetParam().partition, 12,
+                          fmt::format(R"({{at_s = 8, action = "trip", contingencies = [{}]}})", id),
+                          ", radial_ties = 1")
+        .physical.sum_shed_mw();
+  };
+  const double import_mw = simulate_shed_mw(0);
+  EXPECT_NEAR(simulate_shed_mw(20), import_mw, 0.05 * import_mw);
+}
+
+// Only the first loss needs zone 0 if the table takes it to have shed there.
+TEST(WanSplitOfOneZone, LossesThatFollowOneOnARosterUseThatRoster) {
+  expect_complete_entries(simulate_split(
+      R"(nodes = ["zone:1", "zone:2", "zone:3", "zone:4", "zone:5", "controller:2"], from = ["zone:0", "controller:0", "controller:1"], one_way = true)",
+      20,
+      R"({at_s = 15.5, action = "trip", contingencies = [0, 1, 3], offsets_ms = [0, 100, 190]})"));
 }
 
 // Zone 2 has less load than the import, and is cut off from every controller.

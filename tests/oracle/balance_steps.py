@@ -21,6 +21,7 @@ class RuleInputs:
     other_supply: int = 0
     known_surplus: int = 0
     has_late_member: bool = False
+    island_members: list[int] = field(default_factory=list)
 
 
 @dataclass
@@ -74,13 +75,18 @@ def split_events(common, events, is_behind):
             and (len(levels_kw) == 1 or levels_kw[0] > 0)
         ):
             series.is_member = True
-            inputs.members.append(event.contingency)
-            inputs.has_late_member |= min(levels_kw) < levels_kw[0]
+            if series.rule.get("is_on_other_island"):
+                inputs.island_members.append(event.contingency)
+            else:
+                inputs.members.append(event.contingency)
+                inputs.has_late_member |= min(levels_kw) < levels_kw[0]
         choose_level = max if event.is_recovery() else min
         levels_kw.append(choose_level(levels_kw[-1], max(0, event.remaining_kw or 0)))
         series.is_open = is_opening or (series.is_open and not event.is_recovery())
     surplus_kw = max((event.manual_shed_kw or 0 for event in events), default=0)
     for series in all_series:
+        if series.rule and series.rule.get("is_on_other_island"):
+            continue
         levels_kw = series.levels_kw
         surplus_kw += max(0, levels_kw[-1] - (min(levels_kw) if series.rule else levels_kw[0]))
         if series.rule and (supply := _count_other_supply(common, series)):

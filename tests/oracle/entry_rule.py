@@ -185,6 +185,7 @@ class Table:
         """
         events = [Event(*row) for row in zip_longest(contingencies, *columns)]
         armed, balance_level = self._apply_budget(events)
+        armed = armed + split_events(self.common, events, self._is_behind).island_members
         levels = Counter()
         for size in (1, 2, 3):
             for subset in combinations(sorted(set(armed)), size):

@@ -171,6 +171,11 @@ TEST(Envelope, LargestMessagesFitOneDatagram) {
   event.manual_shed_kw = UINT32_MAX;
   event.commanded_by = event.id;
   event.candidate_mask = UINT16_MAX;
+  // A record has at most one of commanded_by and lost_supply_kw.
+  EventRecord stated = event;
+  stated.commanded_by.reset();
+  stated.lost_supply_kw = INT32_MAX;
+  EXPECT_LE(encode(stated).size(), encode(event).size());
   EventRecord earlier = event;
   earlier.detected_at -= 10s;
   earlier.table = {time - 20s, table.version - 1, 1};

@@ -91,9 +91,10 @@ class TableCalculation {
         solution_(power_flow_.solve(point_.feeder_mw, point_.generator_mw)),
         radial_lines_(options.uses_level_1_rule() ? RadialLines(model, point_.topology.branches)
                                                   : RadialLines()),
+        separated_(model, snapshot),
         uses_(classify_feeders()),
         candidates_(list_candidates()),
-        balance_(model_, point_, snapshot_, solution_, settings_, radial_lines_),
+        balance_(model_, point_, snapshot_, solution_, settings_, radial_lines_, separated_),
         credit_(options_.default_table, model_, snapshot_, settings_, point_.feeder_mw,
                 balance_.get_headroom_mw()),
         unit_trips_(list_units(searches_units || searches_pair_units(options))),
@@ -170,13 +171,22 @@ class TableCalculation {
       }
     }
     sort_unique(summary.insecure_cases);
-    const IslandEntries islands(model_, snapshot_, settings_, options_);
+    const IslandEntries islands(model_, snapshot_, settings_, options_, separated_);
     islands.replace_insecure_cases(summary.insecure_cases);
     report_table(model_, settings_, solution_, balance_, draft, summary, details);
     details.import_mw =
         float(compute_import_mw(model_, power_flow_, solution_.generator_output_mw));
     details.max_verified_size =
         std::min(summary.max_verified_size, computed.table.common.storm.assured_count);
+    for (const ContingencyId id : separated_.all) {
+      computed.table.common.contingencies[id] = {
+          .state = get_state(id),
+          .is_on_other_island = options_.format_level >= FormatLevel::level_2};
+    }
+    if (options_.format_level >= FormatLevel::level_2) {
+      add_radial_excesses(model_, snapshot_, settings_, point_.topology, order,
+                          computed.table.common);
+    }
     islands.add_to_table(computed);
     if (options_.includes_combinations) {
       secure_named_groups(model_, settings_, options_, order.unit_mw, computed);
@@ -382,8 +392,8 @@ class TableCalculation {
                            credit_.list_balance_feeders());
   }
 
-  /// The rules have only their states and radial lines. The headroom rounds down, which never
-  /// reduces a shed.
+  /// The rules have only their states and radial lines. The contingencies of other islands take no
+  /// part in the calculation. The headroom rounds down, which never reduces a shed.
   CommonSection make_common_section(const ShedOrder& order) const {
     CommonSection common{.feeder_count = static_cast<std::uint32_t>(model_.feeders.size()),
                          .zone_count = static_cast<std::uint32_t>(model_.zones.size()),
@@ -391,7 +401,8 @@ class TableCalculation {
                          .segment_sizes = order.segment_sizes};
     for (ContingencyId id = 0; id < model_.contingencies.size(); ++id) {
       common.contingencies.push_back(
-          {.state = get_state(id), .radial_line = radial_lines_.find_nearest_line(id)});
+          {.state = separated_.contains(id) ? ContingencyState::out_of_service : get_state(id),
+           .radial_line = radial_lines_.find_nearest_line(id)});
     }
     if (unit_trips_) {
       add_armed_units(*unit_trips_, order, common);
@@ -461,6 +472,7 @@ class TableCalculation {
   PowerFlow power_flow_;
   FlowSolution solution_;
   RadialLines radial_lines_;
+  SeparatedElements separated_;
   std::vector<FeederUse> uses_;
   UnitCandidates candidates_;
   BalanceConstraint balance_;

@@ -51,6 +51,25 @@ std::vector<FeederId> list_added_feeders(const ArmingTable& table, const Conting
   return feeders;
 }
 
+/// At a high frequency, the island's storm budget can withhold even a single's relief.
+bool has_withheld_relief(const ArmingTable& table, ContingencyId id) {
+  return !list_withheld_feeders(table, {&id, 1}).empty();
+}
+
+/// With the amounts of the entry that the main table gets.
+ContingencyDetails describe_single(const ComputedTable& island, ContingencyId id) {
+  ContingencyDetails single = island.details.contingencies[id];
+  if (has_withheld_relief(island.table, id)) {
+    const std::vector<FeederId> entry = get_entry(island.table, {&id, 1});
+    const auto entry_mw = static_cast<float>(get_total_mw(island.details, entry));
+    single.shortfall_mw += single.armed_mw - entry_mw;
+    single.armed_mw = entry_mw;
+    single.feeder_count = static_cast<std::uint32_t>(entry.size());
+    single.insecurity = Insecurity::frequency;
+  }
+  return single;
+}
+
 /// The branches that the island's own constraints relieve for the set.
 ConstraintDetails describe_purpose(const ComputedTable& island, const ContingencySet& set) {
   ConstraintDetails purpose;
@@ -79,12 +98,17 @@ void name_armed_feeders(ZoneSection& zone) {
 }  // namespace
 
 IslandEntries::IslandEntries(const GridModel& model, const GridSnapshot& snapshot,
-                             const Settings& settings, const ComputeOptions& options)
-    : model_(model) {
+                             const Settings& settings, const ComputeOptions& options,
+                             const SeparatedElements& separated)
+    : model_(model), energized_contingencies_(separated.energized) {
+  const OperatingPoint point = make_operating_point(model, snapshot);
+  std::erase_if(energized_contingencies_, [&](ContingencyId id) {
+    return !point.topology.is_in_service(model.contingencies[id]);
+  });
   if (!options.uses_level_1_rule()) {
     return;
   }
-  const IslandViews views(model, make_operating_point(model, snapshot));
+  const IslandViews views(model, point);
   for (const auto& [index, contingencies] : views.get_contingencies()) {
     ComputedTable computed =
         compute_table(model, views.restrict_snapshot(snapshot, index), settings,
@@ -103,6 +127,9 @@ IslandEntries::IslandEntries(const GridModel& model, const GridSnapshot& snapsho
 }
 
 void IslandEntries::replace_insecure_cases(std::vector<ContingencySet>& cases) const {
+  for (const ContingencyId id : energized_contingencies_) {
+    cases.push_back({id});
+  }
   for (const Island& island : islands_) {
     const auto is_member = [&](ContingencyId id) {
       return std::ranges::binary_search(island.contingencies, id);
@@ -111,8 +138,13 @@ void IslandEntries::replace_insecure_cases(std::vector<ContingencySet>& cases) c
     std::ranges::copy_if(island.computed.details.alarmed_cases.list_cases(),
                          std::back_inserter(cases),
                          [&](const auto& set) { return std::ranges::all_of(set, is_member); });
-    sort_unique(cases);
+    for (const ContingencyId id : island.contingencies) {
+      if (has_withheld_relief(island.computed.table, id)) {
+        cases.push_back({id});
+      }
+    }
   }
+  sort_unique(cases);
 }
 
 void IslandEntries::add_to_table(ComputedTable& computed) const {
@@ -127,9 +159,7 @@ void IslandEntries::add_to_table(ComputedTable& computed) const {
       details.max_verified_size = std::min<std::uint32_t>(details.max_verified_size, max_size);
     }
     for (const ContingencyId id : contingencies) {
-      details.contingencies[id] = island.details.contingencies[id];
-      // The main island's balance must not take the reported power for a loss above the table's 0.
-      computed.table.common.contingencies[id].max_excess = 0;
+      details.contingencies[id] = describe_single(island, id);
     }
     for (const ContingencySet& set : list_sets(contingencies, max_size)) {
       const auto id = static_cast<std::uint32_t>(details.constraints.size());

@@ -6,6 +6,7 @@
 // frequency couples two islands, so a set is secure if its part in each island is.
 
 #include "arming/calculation/compute_table.hpp"
+#include "arming/estimation/separated_elements.hpp"
 
 namespace ras {
 
@@ -13,9 +14,10 @@ class IslandEntries {
  public:
   /// Computes nothing unless another island has a governor, a load and a contingency.
   IslandEntries(const GridModel& model, const GridSnapshot& snapshot, const Settings& settings,
-                const ComputeOptions& options);
+                const ComputeOptions& options, const SeparatedElements& separated);
 
-  /// Replaces the main calculation's verdicts on the islands' contingencies. Keeps the order.
+  /// Replaces the main calculation's verdicts on the islands' contingencies. Keeps the order. A
+  /// contingency of an energized island that has no calculation is insecure.
   void replace_insecure_cases(std::vector<ContingencySet>& cases) const;
   /// Adds the constraints and the singles' details, and lowers max_verified_size to the islands'.
   void add_to_table(ComputedTable& computed) const;
@@ -28,6 +30,7 @@ class IslandEntries {
   };
 
   const GridModel& model_;
+  std::vector<ContingencyId> energized_contingencies_;
   std::vector<Island> islands_;
 };
 

@@ -1,8 +1,7 @@
 #include "arming/estimation/island_views.hpp"
 
+#include <algorithm>
 #include <ranges>
-
-#include "base/sort_unique.hpp"
 
 namespace ras {
 
@@ -39,15 +38,6 @@ IslandViews::IslandViews(const GridModel& model, const OperatingPoint& point)
     const std::vector<bool> is_closed = mark_closed_branches(item.first);
     return std::ranges::count(is_closed, true) == 0;
   });
-}
-
-std::vector<ContingencyId> IslandViews::list_contingencies() const {
-  std::vector<ContingencyId> all;
-  for (const std::vector<ContingencyId>& members : std::views::values(contingencies_)) {
-    append(all, members);
-  }
-  std::ranges::sort(all);
-  return all;
 }
 
 bool IslandViews::has_contingency(ContingencyId id) const {

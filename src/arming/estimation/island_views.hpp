@@ -19,8 +19,6 @@ class IslandViews {
   const std::map<std::uint32_t, std::vector<ContingencyId>>& get_contingencies() const {
     return contingencies_;
   }
-  /// Those of all these islands, in ascending order.
-  std::vector<ContingencyId> list_contingencies() const;
   /// Whether get_contingencies lists it.
   bool has_contingency(ContingencyId id) const;
 

@@ -75,31 +75,6 @@ OperatingPoint restrict_to_main_island(const GridModel& model, OperatingPoint po
   return point;
 }
 
-std::vector<ContingencyId> list_islanded_supplies(const GridModel& model, const Topology& topology,
-                                                  const FlowSolution& solution) {
-  const Islands islands = find_islands(model, topology.branches);
-  std::vector<bool> is_running(islands.first_buses.size());
-  for (std::size_t unit = 0; unit < model.generators.size(); ++unit) {
-    if (solution.generator_output_mw[unit] > 0) {
-      is_running[islands.bus_islands[model.generators[unit].bus]] = true;
-    }
-  }
-  std::vector<ContingencyId> islanded;
-  for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
-    const Contingency& contingency = model.contingencies[id];
-    if (contingency.kind == ContingencyKind::line || contingency.is_retired) {
-      continue;
-    }
-    // A supply that is de-energized is expected to return on the main island.
-    if (const std::uint32_t island = islands.bus_islands[model.generators[contingency.element].bus];
-        island != 0 && is_running[island] &&
-        (get_element_flow_mw(contingency, solution) > 0 || !topology.is_in_service(contingency))) {
-      islanded.push_back(id);
-    }
-  }
-  return islanded;
-}
-
 void store_operating_point(const OperatingPoint& point, TableDetails& details) {
   for (const double load_mw : point.feeder_mw) {
     details.feeder_kw.push_back(static_cast<std::int32_t>(std::lround(load_mw * 1000)));

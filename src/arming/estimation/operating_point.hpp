@@ -20,9 +20,6 @@ OperatingPoint make_operating_point(const GridModel& model, const TableDetails& 
 Islands find_snapshot_islands(const GridModel& model, const GridSnapshot& snapshot);
 /// Without the supplies and the load of the other islands, which have their own frequency.
 OperatingPoint restrict_to_main_island(const GridModel& model, OperatingPoint point);
-/// The losses of supply outside the main island, for which no shed on it makes up.
-std::vector<ContingencyId> list_islanded_supplies(const GridModel& model, const Topology& topology,
-                                                  const FlowSolution& solution);
 void store_operating_point(const OperatingPoint& point, TableDetails& details);
 
 /// The power through a contingency's element: signed for a line.

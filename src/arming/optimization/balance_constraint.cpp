@@ -134,7 +134,8 @@ double sum_largest(const std::vector<double>& values, std::size_t count) {
 
 BalanceConstraint::BalanceConstraint(const GridModel& model, const OperatingPoint& point,
                                      const GridSnapshot& snapshot, const FlowSolution& solution,
-                                     const Settings& settings, const RadialLines& radial_lines)
+                                     const Settings& settings, const RadialLines& radial_lines,
+                                     const SeparatedElements& separated)
     : model_(model),
       point_(restrict_to_main_island(model, point)),
       solution_(solution),
@@ -147,9 +148,8 @@ BalanceConstraint::BalanceConstraint(const GridModel& model, const OperatingPoin
       supplies_mw_(losses_mw_),
       real_losses_mw_(list_losses_mw(model, snapshot, solution, radial_lines)),
       separates_load_(losses_mw_.size()) {
-  for (const ContingencyId id : list_islanded_supplies(model, point.topology, solution)) {
+  for (const ContingencyId id : separated.all) {
     real_losses_mw_[id] = 0;
-    trimmed_cases_.push_back({id});
   }
   const double returned_share =
       compute_returned_share(model, snapshot, real_losses_mw_, headroom_mw_);

@@ -5,6 +5,7 @@
 // that go with a lost unit. The gap to the first under-frequency stage normally absorbs both, and
 // the frequency model is run for the losses that are large enough to doubt it.
 
+#include "arming/estimation/separated_elements.hpp"
 #include "arming/network/outage_model.hpp"
 #include "arming/optimization/shed_order.hpp"
 #include "grid/frequency_response.hpp"
@@ -20,7 +21,8 @@ class BalanceConstraint {
   /// model, solution and radial_lines must outlive this.
   BalanceConstraint(const GridModel& model, const OperatingPoint& point,
                     const GridSnapshot& snapshot, const FlowSolution& solution,
-                    const Settings& settings, const RadialLines& radial_lines);
+                    const Settings& settings, const RadialLines& radial_lines,
+                    const SeparatedElements& separated);
 
   const OperatingPoint& get_main_island() const { return point_; }
   const RadialLines& get_radial_lines() const { return radial_lines_; }
@@ -119,7 +121,7 @@ class BalanceConstraint {
   std::vector<double> lowest_readings_mw_;
   /// By contingency: the part of its loss that the rule does not count.
   std::vector<double> undersheds_mw_;
-  /// The singles that limit_loss has taken below their supply, and those on other islands.
+  /// The singles that limit_loss has taken below their supply.
   std::vector<ContingencySet> trimmed_cases_;
 };
 

@@ -231,8 +231,11 @@ std::vector<StackGap> list_stack_gaps(const LocalDefault& local_default, const G
               ? 0
               : convert_to_default_kw(compute_sheddable_mw(is_separated, substation, snapshot));
       if (load_kw < substation.share_kw) {
-        gaps.push_back(
-            {substation.start_kw + substation.share_kw, substation.share_kw - load_kw, is_capped});
+        gaps.push_back({substation.start_kw + substation.share_kw, substation.share_kw - load_kw,
+                        is_capped,
+                        std::ranges::any_of(substation.feeders, [&](const DefaultFeeder& listed) {
+                          return is_separated[listed.feeder];
+                        })});
       }
     }
   }

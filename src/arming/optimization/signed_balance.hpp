@@ -11,4 +11,10 @@ void add_signed_balance(const GridModel& model, const Settings& settings, const 
                         const BalanceConstraint& balance, const ShedLimits& limits,
                         CommonSection& common);
 
+/// Lets each line of list_radial_supplies shed for the loss that its report states, and puts the
+/// supplies that an open one would connect behind it. Call it after add_signed_balance.
+void add_radial_excesses(const GridModel& model, const GridSnapshot& snapshot,
+                         const Settings& settings, const Topology& topology, const ShedOrder& order,
+                         CommonSection& common);
+
 }  // namespace ras

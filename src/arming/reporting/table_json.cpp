@@ -117,6 +117,9 @@ Json convert_common(const CommonSection& common) {
     if (rule.radial_line) {
       contingencies.back()["radial_line"] = *rule.radial_line;
     }
+    if (rule.is_on_other_island) {
+      contingencies.back()["is_on_other_island"] = true;
+    }
     if (!rule.units.empty()) {
       contingencies.back()["units"] = rule.units;
     }
@@ -245,6 +248,7 @@ CommonSection parse_common(const Json& common, std::uint32_t zone_count) {
     }
     section.contingencies.back().units = rule.value("units", std::vector<std::uint32_t>{});
     section.contingencies.back().pair_units = rule.value("pair_units", std::vector<PairUnits>{});
+    section.contingencies.back().is_on_other_island = rule.value("is_on_other_island", false);
     section.contingencies.back().source_count = rule.value("source_count", 1U);
   }
   section.units = common.value("units", std::vector<ArmedUnit>{});

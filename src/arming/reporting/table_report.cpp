@@ -59,7 +59,10 @@ ContingencyDetails describe_contingency(const GridModel& model, const FlowSoluti
     }
     return details;
   }
-  if (const Outage outage(outages, {id}, false); outage.splits_grid()) {
+  // A contingency of another island has taken no part in the calculation.
+  if (const Outage outage(outages, {id}, false);
+      outage.splits_grid() ||
+      draft.get_common().contingencies[id].state == ContingencyState::out_of_service) {
     details.shortfall_mw = details.flow_mw;
     details.insecurity = Insecurity::split;
   } else {

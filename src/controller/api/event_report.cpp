@@ -211,6 +211,7 @@ Json convert_episode(const EpisodeSummary& episode) {
     document["event_powers_kw"].push_back(convert_power(event.power_kw));
     document["event_remaining_kw"].push_back(convert_power(event.remaining_kw));
     document["event_witness_kw"].push_back(convert_power(event.witness_kw));
+    document["event_lost_supply_kw"].push_back(convert_power(event.lost_supply_kw));
     document["event_manual_shed_kw"].push_back(event.manual_shed_kw);
     document["event_commanded_by"].push_back(
         event.commanded_by ? Json(to_string(*event.commanded_by)) : Json());

@@ -247,7 +247,7 @@ Json convert_incident_totals(const History& history, const Incident& incident,
   double flow_mw = 0;
   for (const EventPointer& event : incident.events) {
     const EventRecord& record = event->record;
-    if (adds_no_deficit(record)) {
+    if (is_surplus_step(record) || record.commanded_by) {
       continue;
     }
     if (contingencies.insert(record.id.contingency).second &&

@@ -25,6 +25,7 @@ Json convert_event_record(const EventRecord& record) {
           {"kind", step_kind_names.at(static_cast<std::size_t>(get_step_kind(record)))},
           {"power_mw", convert_to_mw(record.power_kw)},
           {"remaining_mw", convert_to_mw(record.remaining_kw)},
+          {"lost_supply_mw", convert_to_mw(record.lost_supply_kw)},
           {"detected_at_us", to_microseconds(record.detected_at)},
           {"pinned_version", record.table.version},
           {"hold_ms", to_milliseconds(record.hold)},

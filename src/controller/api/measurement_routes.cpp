@@ -82,7 +82,7 @@ Json list_standing_losses(const GridModel& grid, const ControllerView& view,
     const bool is_reduced =
         get_step_kind(record) == StepKind::partial_loss && element < frame.generator_mw.size() &&
         1000 * frame.generator_mw[element] < min_returned_share * record.power_kw.value_or(0);
-    if (!adds_no_deficit(record) &&
+    if (!is_surplus_step(record) && !record.commanded_by &&
         (state == ElementState::out || state == ElementState::unknown || is_reduced)) {
       const auto step_kw = get_step_kw(record);
       losses.push_back(

@@ -177,7 +177,7 @@ Shortfalls find_shortfalls(const EstimateContext& context, const EventRegistry& 
     shortfall.has_lost_supply = std::ranges::any_of(demand.episode, [&](const EventPointer& event) {
       const ContingencyId id = event->record.id.contingency;
       return context.get_model().contingencies[id].kind != ContingencyKind::line ||
-             is_radial_supply(context, demand.table, id);
+             is_radial_supply(context, demand.table, event->record);
     });
     shortfall.has_lost_supply |=
         shortfall.units.openings.size() > shortfall.units.failed_units.size();

@@ -158,7 +158,12 @@ ShedDemand describe_manual_shed(const StateContext& context,
 
 }  // namespace
 
-bool is_radial_supply(const StateContext& context, const TablePointer& table, ContingencyId id) {
+bool is_radial_supply(const StateContext& context, const TablePointer& table,
+                      const EventRecord& event) {
+  if (event.lost_supply_kw) {
+    return !has_no_lost_supply(event);
+  }
+  const ContingencyId id = event.id.contingency;
   if (!table || context.get_model().contingencies[id].kind != ContingencyKind::line) {
     return false;
   }

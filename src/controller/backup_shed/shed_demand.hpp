@@ -45,8 +45,9 @@ bool uses_real_version(std::span<const EventPointer> episode);
 /// The latest event of each recent episode whose relief is waiting for the frequency.
 std::vector<EventPointer> list_deferring_events(const History& history);
 
-/// Whether the table, which may be null, has the contingency as a radial line that supplies the
-/// main island.
-bool is_radial_supply(const StateContext& context, const TablePointer& table, ContingencyId id);
+/// Whether the event or its table, which may be null, has the contingency as a radial line that
+/// supplies the main island.
+bool is_radial_supply(const StateContext& context, const TablePointer& table,
+                      const EventRecord& event);
 
 }  // namespace ras

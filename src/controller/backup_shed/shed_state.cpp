@@ -50,6 +50,9 @@ void add_event_imbalances(const StateContext& context, const EventLog& log,
           std::max<double>(rules[id].power_kw, 1000 * decoded->details.contingencies[id].flow_mw);
       lost_mw = estimate_lost_supply_kw(rules[id], event, supply_kw) / 1000;
     }
+    if (event.lost_supply_kw) {
+      lost_mw = *event.lost_supply_kw / 1000.0;
+    }
     const double shed_mw = estimate_event_shed_mw(context.get_history(), event, targets.load_mw);
     snapshot.recent_imbalances.push_back({event.detected_at, shed_mw - lost_mw, id});
   }
@@ -61,8 +64,7 @@ void mark_supply_changes(const StateContext& context, const EventLog& log, GridS
   for (const EventRecord& event :
        log.find_events_since(snapshot.time - BackupShedParameters::max_nadir_delay)) {
     const TablePointer table = context.get_history().find_table(log.find_prefix(event).table);
-    snapshot.has_recent_loss |=
-        !event.id.is_test && is_radial_supply(context, table, event.id.contingency);
+    snapshot.has_recent_loss |= !event.id.is_test && is_radial_supply(context, table, event);
     if (!event.id.is_test) {
       snapshot.recent_return = find_supply_return(event);
     }

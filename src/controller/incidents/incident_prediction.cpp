@@ -45,13 +45,18 @@ void add_loss(const GridModel& model, const TableDetails& details, const EventRe
   if (contingency.kind == ContingencyKind::line) {
     point.topology.set_in_service(contingency, false);
     disturbance.changes.push_back(
-        {event.detected_at, details.contingencies[event.id.contingency].radial_supply_mw});
+        {event.detected_at, event.lost_supply_kw
+                                ? *event.lost_supply_kw / 1000.0
+                                : details.contingencies[event.id.contingency].radial_supply_mw});
     return;
   }
   double& output_mw = point.generator_mw[contingency.element];
   const auto step_kw = get_step_kw(event);
   BalanceChange change{event.detected_at,
                        step_kw ? static_cast<double>(*step_kw) / 1000 : output_mw};
+  if (has_no_lost_supply(event)) {
+    change = {event.detected_at, 0};
+  }
   point.topology.set_in_service(contingency, event.remaining_kw.has_value());
   output_mw = event.remaining_kw.value_or(0) / 1000.0;
   if (!event.remaining_kw) {

@@ -43,7 +43,7 @@ std::vector<DefaultLoss> list_losses(const History& history, TimePoint since,
                                      std::span<const EventRecord> events) {
   std::vector<DefaultLoss> losses;
   const auto add_loss = [&](const EventRecord& event) {
-    if (!is_surplus_step(event)) {
+    if (!is_surplus_step(event) && !has_no_lost_supply(event)) {
       losses.push_back({event.id.contingency, get_removed_kw(event)});
     }
   };

@@ -19,7 +19,8 @@ CarriedEvent make_carried_event(const EventRecord& event, std::vector<FeederId> 
           event.manual_shed_kw,
           {},
           event.commanded_by,
-          names_roster(event)};
+          names_roster(event),
+          event.lost_supply_kw};
 }
 
 void assign_carried_part(StoredEvent& event, const EventPrefix& prefix, const History& history,

@@ -119,10 +119,12 @@ struct CarriedEvent {
   std::optional<EventId> commanded_by;
   /// See names_roster.
   bool has_roster = false;
+  /// Its EventRecord's.
+  std::optional<std::int32_t> lost_supply_kw;
 
   bool operator==(const CarriedEvent&) const = default;
   RAS_FIELDS(id, feeders, power_kw, remaining_kw, witness_kw, manual_shed_kw, units, commanded_by,
-             has_roster)
+             has_roster, lost_supply_kw)
 };
 
 /// An episode is a run of events that are open against one version, and use it.

@@ -1,7 +1,9 @@
 #include "controller/tables/table_calculator.hpp"
 
-#include "arming/estimation/island_views.hpp"
+#include "arming/estimation/operating_point.hpp"
+#include "arming/estimation/separated_elements.hpp"
 #include "arming/network/lazy_value.hpp"
+#include "arming/network/radial_supplies.hpp"
 #include "arming/optimization/default_entry.hpp"
 #include "arming/optimization/table_plan.hpp"
 #include "scheme/protocol/table_image.hpp"
@@ -32,18 +34,39 @@ Settings keep_zone_priorities(Settings settings, const TablePointer& order_table
   return settings;
 }
 
+std::vector<RadialSupply> describe_radial_supplies(const GridModel& model,
+                                                   const ComputedTable& credited,
+                                                   const TableDetails& details) {
+  const std::vector<ContingencyRule>& default_rules = credited.table.common.contingencies;
+  std::vector<RadialSupply> supplies;
+  for (const RadialSupplyDetails& listed :
+       list_radial_supplies(model, make_operating_point(model, details).topology.branches)) {
+    RadialSupply& supply = supplies.emplace_back(listed.supply);
+    supply.supply_kw = convert_to_default_kw(details.contingencies[supply.line].radial_supply_mw);
+    supply.is_default_supply = supply.line < default_rules.size() &&
+                               default_rules[supply.line].state == ContingencyState::armed &&
+                               default_rules[supply.line].loss > 0;
+  }
+  return supplies;
+}
+
 void complete_header(const GridModel& model, const GridSnapshot& snapshot, const Settings& settings,
                      const ComputedTable& credited, const ComputedTable& computed,
                      TableHeader& header) {
   if (header.format_level >= FormatLevel::level_1) {
-    header.island_contingencies =
-        IslandViews(model, make_operating_point(model, snapshot)).list_contingencies();
+    header.island_contingencies = SeparatedElements(model, snapshot).energized;
   }
   if (credited.local_default) {
     header.default_state = estimate_default_state(credited.local_default->common, snapshot,
                                                   computed.details.balance_headroom_mw);
     header.default_gaps =
         list_stack_gaps(*credited.local_default, model, snapshot, settings, computed.table);
+    for (StackGap& gap : header.default_gaps) {
+      gap.is_separated &= header.format_level >= FormatLevel::level_2;
+    }
+  }
+  if (header.format_level >= FormatLevel::level_2) {
+    header.radial_supplies = describe_radial_supplies(model, credited, computed.details);
   }
 }
 

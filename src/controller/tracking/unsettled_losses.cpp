@@ -1,5 +1,7 @@
 #include "controller/tracking/unsettled_losses.hpp"
 
+#include <set>
+
 #include "arming/estimation/operating_point.hpp"
 #include "arming/estimation/reclose_estimator.hpp"
 #include "controller/estimation/state_estimator.hpp"
@@ -7,6 +9,7 @@
 #include "grid/radial_lines.hpp"
 #include "scheme/protocol/balance_step.hpp"
 #include "scheme/protocol/timing.hpp"
+#include "scheme/table/radial_chain.hpp"
 
 namespace ras {
 
@@ -45,6 +48,64 @@ std::vector<UnsettledLoss> list_unsettled_losses(const StateContext& context, co
   return losses;
 }
 
+std::vector<ContingencyId> list_unreported_separations(const StateContext& context,
+                                                       const EventLog& log,
+                                                       TimePoint snapshot_time) {
+  const History& history = context.get_history();
+  std::set<ContingencyId> separated;
+  std::set<ContingencyId> reported;
+  for (const EventRecord& event : log.find_events_since(snapshot_time - max_separation_delay)) {
+    if (event.detected_at >= snapshot_time || get_step_kind(event) != StepKind::opening) {
+      continue;
+    }
+    const ContingencyId line = event.id.contingency;
+    reported.insert(line);
+    const TableId table = log.choose_table(event);
+    const TablePointer stored = table.version == default_version ? history.find_default_table(event)
+                                                                 : history.find_table(table);
+    if (!stored || !includes_supplies_behind(stored->image.header.radial_supplies, event)) {
+      continue;
+    }
+    const auto decoded = context.state.get_decoded_tables().get_table(*stored);
+    const std::vector<ContingencyRule>& rules = decoded->table.common.contingencies;
+    for (ContingencyId id = 0; id < rules.size(); ++id) {
+      if (is_behind(rules, id, line)) {
+        separated.insert(id);
+      }
+    }
+  }
+  std::vector<ContingencyId> unreported;
+  std::ranges::set_difference(separated, reported, std::back_inserter(unreported));
+  return unreported;
+}
+
+std::map<ContingencyId, double> bound_repeated_losses_mw(const StateContext& context,
+                                                         const EventLog& log,
+                                                         TimePoint snapshot_time,
+                                                         const GridSnapshot& snapshot) {
+  const History& history = context.get_history();
+  std::map<ContingencyId, double> bounds_mw;
+  for (const EventRecord& event : log.find_events_since(snapshot_time - timing::table_life)) {
+    const TablePointer stored = history.find_table(log.choose_table(event));
+    if (event.detected_at >= snapshot_time || !event.power_kw || !stored ||
+        find_radial_supply(stored->image.header.radial_supplies, event.id.contingency) == nullptr) {
+      continue;
+    }
+    double standing_mw = 0;
+    for (const FeederId feeder : compute_event_targets(log, log.find_prefix(event), history,
+                                                       context.state.get_decoded_tables())
+                                     .feeders) {
+      const PointState& state = snapshot.feeders.at(feeder);
+      standing_mw += state.is_closed ? 0 : state.max_mw;
+    }
+    if (standing_mw > 0) {
+      bounds_mw.try_emplace(event.id.contingency, std::abs(*event.power_kw / 1000.0))
+          .first->second -= standing_mw;
+    }
+  }
+  return bounds_mw;
+}
+
 void apply_loss(const GridModel& model, const UnsettledLoss& loss, GridSnapshot& snapshot) {
   snapshot.recent_return = loss.supply_return;
   if (loss.supply_return) {
@@ -55,8 +116,13 @@ void apply_loss(const GridModel& model, const UnsettledLoss& loss, GridSnapshot&
   };
   const Contingency& contingency = model.contingencies[loss.contingency];
   double deficit_mw = 0;
+  const RadialLines radial_lines(model, make_operating_point(model, snapshot).topology.branches);
+  for (const ContingencyId line : radial_lines.get_lines()) {
+    // Its meter can still show the supply that has been lost behind it.
+    snapshot.branches[model.contingencies[line].element].is_trusted &=
+        !radial_lines.is_behind(loss.contingency, line);
+  }
   if (contingency.kind == ContingencyKind::line) {
-    const RadialLines radial_lines(model, make_operating_point(model, snapshot).topology.branches);
     deficit_mw = double{open_point(snapshot.branches[contingency.element])} *
                  radial_lines.get_direction(loss.contingency);
     snapshot.has_recent_loss |= deficit_mw > 0;

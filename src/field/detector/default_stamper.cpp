@@ -62,24 +62,43 @@ void DefaultStamper::rebase(const CachedTable& table) {
                      compute_layout_id(header.default_table, header.default_gaps)};
     update_gap_layout();
   }
-  const auto& rules = table.content->common.contingencies;
-  for (ContingencyId id = 0; id < rules.size(); ++id) {
-    if (rules[id].state == ContingencyState::armed && rules[id].power_kw > 0) {
-      has_changed_ |= !state_.supplies.contains(id);
-      state_.supplies[id].power_kw = convert_to_default_kw(rules[id].power_kw / 1000.0);
-    } else if (rules[id].state != ContingencyState::armed &&
-               rules[id].state != ContingencyState::out_of_service) {
-      has_changed_ |= state_.supplies.erase(id) > 0;
-    } else if (const auto supply = state_.supplies.find(id); supply != state_.supplies.end()) {
-      // It is out, or exports. Its sign cannot be checked.
-      supply->second.power_kw = 0;
+  for (ContingencyId id = 0; id < table.content->common.contingencies.size(); ++id) {
+    update_supply(table, id);
+  }
+}
+
+void DefaultStamper::update_supply(const CachedTable& table, ContingencyId id) {
+  const CommonSection& common = table.content->common;
+  const ContingencyRule& rule = common.contingencies[id];
+  const RadialSupply* const radial = find_radial_supply(table.header.radial_supplies, id);
+  const bool is_line =
+      rule.power_kw == 0 && (rule.supply > 0 || (radial != nullptr && radial->is_default_supply));
+  const auto known = state_.supplies.find(id);
+  if (rule.state == ContingencyState::armed && (rule.power_kw > 0 || is_line)) {
+    has_changed_ |= known == state_.supplies.end();
+    Supply& supply = state_.supplies[id];
+    supply.power_kw =
+        convert_to_default_kw(is_line ? 1e-6 * rule.supply * common.unit_w : 1e-3 * rule.power_kw);
+    has_changed_ |= std::exchange(supply.radial_line, rule.radial_line) != rule.radial_line;
+    if (is_line) {
+      supply.direction = radial == nullptr ? 0 : radial->is_reversed ? -1 : 1;
     }
+  } else if (known == state_.supplies.end()) {
+    return;
+  } else if (known->second.direction || (rule.state != ContingencyState::armed &&
+                                         rule.state != ContingencyState::out_of_service)) {
+    state_.supplies.erase(known);
+    has_changed_ = true;
+  } else {
+    // It is out, or exports. Its sign cannot be checked.
+    known->second.power_kw = 0;
   }
 }
 
 void DefaultStamper::observe_power(const PointSample& sample) {
   const auto supply = state_.supplies.find(sample.point.index);
-  if (supply != state_.supplies.end() && sample.is_valid && supply->second.power_kw > 0 &&
+  if (supply != state_.supplies.end() && sample.is_valid && !supply->second.direction &&
+      supply->second.power_kw > 0 &&
       std::abs(1000 * sample.value) > static_cast<float>(supply->second.power_kw) / 2) {
     has_changed_ |=
         std::exchange(supply->second.is_inverted, sample.value < 0) != (sample.value < 0);
@@ -106,12 +125,47 @@ void DefaultStamper::add_report(const EventRecord& report) {
   has_changed_ = true;
 }
 
-// It knows no gain or cap. Too large a sum only passes over some shares.
+bool DefaultStamper::is_behind(ContingencyId contingency, ContingencyId line) const {
+  // The count ends a cycle, which no controller writes.
+  for (std::size_t count = 0; count < state_.supplies.size(); ++count) {
+    const auto supply = state_.supplies.find(contingency);
+    if (supply == state_.supplies.end() || !supply->second.radial_line) {
+      break;
+    }
+    contingency = *supply->second.radial_line;
+    if (contingency == line) {
+      return true;
+    }
+  }
+  return false;
+}
+
 std::int64_t DefaultStamper::compute_loss_kw(const EventRecord& report) const {
+  const ContingencyId id = report.id.contingency;
+  std::int64_t loss_kw = compute_own_loss_kw(report);
+  for (const EventRecord& earlier : state_.losses) {
+    const ContingencyId other = earlier.id.contingency;
+    if (std::pair(earlier.detected_at, other) < std::pair(report.detected_at, id) &&
+        report.detected_at - earlier.detected_at <= max_separation_delay &&
+        (is_behind(id, other) || is_behind(other, id))) {
+      loss_kw -= compute_own_loss_kw(earlier);
+    }
+  }
+  return std::max<std::int64_t>(0, loss_kw);
+}
+
+// It knows no gain or cap. Too large a sum only passes over some shares.
+std::int64_t DefaultStamper::compute_own_loss_kw(const EventRecord& report) const {
   const auto supply = state_.supplies.find(report.id.contingency);
   if (supply == state_.supplies.end() || is_on_other_island(report.id.contingency) ||
-      is_surplus_step(report)) {
+      is_surplus_step(report) || has_no_lost_supply(report)) {
     return 0;
+  }
+  if (const std::optional<std::int32_t> direction = supply->second.direction) {
+    const std::int64_t flow_kw = get_removed_kw(report).value_or(0);
+    const std::int64_t supply_kw = *direction == 0 ? std::abs(flow_kw) : *direction * flow_kw;
+    return std::clamp<std::int64_t>(flow_kw == 0 ? supply->second.power_kw : supply_kw, 0,
+                                    max_default_kw);
   }
   const std::int64_t power_kw = get_removed_kw(report).value_or(supply->second.power_kw);
   const bool is_inverted =

@@ -17,8 +17,13 @@ class DefaultStamper {
     std::int32_t power_kw = 0;
     /// This detector measured a negative power meanwhile.
     bool is_inverted = false;
+    /// Of a radial line: the sign of its power while it supplies the main island, or 0 if the table
+    /// has not stated that. Absent for a unit or an interconnector.
+    std::optional<std::int32_t> direction;
+    /// As in the last table that had it in service.
+    std::optional<ContingencyId> radial_line;
 
-    RAS_FIELDS(power_kw, is_inverted)
+    RAS_FIELDS(power_kw, is_inverted, direction, radial_line)
   };
 
   /// What the detector's journal keeps.
@@ -69,6 +74,11 @@ class DefaultStamper {
 
  private:
   void update_gap_layout();
+  void update_supply(const CachedTable& table, ContingencyId id);
+  bool is_behind(ContingencyId contingency, ContingencyId line) const;
+  /// The supply that the report's element has lost.
+  std::int64_t compute_own_loss_kw(const EventRecord& report) const;
+  /// What the report adds to the sum: a radial line and the supplies behind it are one loss.
   std::int64_t compute_loss_kw(const EventRecord& report) const;
 
   TableId provisioned_default_;

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "field/detector/detector_parameters.hpp"
+#include "field/detector/lost_supply.hpp"
 #include "scheme/protocol/lease.hpp"
 #include "scheme/protocol/loss_history.hpp"
 #include "scheme/protocol/timing.hpp"
@@ -115,6 +116,11 @@ void Detector::report_event(const Detection& detection, TimePoint now) {
   }
   event.manual_shed_kw = manual_sheds_.sum_load_kw(events_.choose_table(event));
   event.commanded_by = unit_commands_.find_cause(event, events_, tables_);
+  if (get_format_level() >= FormatLevel::level_2) {
+    event.lost_supply_kw =
+        LostSupplyFinder(losses_, events_, tables_)
+            .find_lost_supply_kw(event, detection.pre_fault_kw, {clock_.get_monotonic(now), now});
+  }
   events_.add_report(event, now);
   if (const EventRecord* const preferred = events_.find_loss(event)) {
     default_stamper_.add_report(*preferred);

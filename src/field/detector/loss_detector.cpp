@@ -278,6 +278,9 @@ void LossDetector::update_service_state(Element& element, Duration now) {
 }
 
 void LossDetector::set_in_service(Element& element, bool is_in_service, Duration now) {
+  if (is_in_service && !element.is_in_service.value_or(true)) {
+    element.returned_at = now;
+  }
   if (element.is_in_service != is_in_service || !element.changed_at) {
     element.is_in_service = is_in_service;
     element.changed_at = now;
@@ -302,6 +305,22 @@ void LossDetector::supervise_element(Element& element, Duration now) {
 const ElementStatus* LossDetector::find_status(ContingencyId contingency) const {
   const auto element = elements_.find(contingency);
   return element != elements_.end() ? &element->second.status : nullptr;
+}
+
+std::optional<bool> LossDetector::find_has_power(ContingencyId contingency, Duration now) const {
+  const auto element = elements_.find(contingency);
+  if (element == elements_.end()) {
+    return std::nullopt;
+  }
+  const RelayView view = element->second.voter.get_view(now);
+  return element->second.is_in_service.value_or(true) && view.is_closed.value_or(true)
+             ? view.has_power
+             : false;
+}
+
+std::optional<Duration> LossDetector::find_return_time(ContingencyId contingency) const {
+  const auto element = elements_.find(contingency);
+  return element != elements_.end() ? element->second.returned_at : std::nullopt;
 }
 
 std::vector<ElementStatus> LossDetector::take_statuses() {

@@ -52,6 +52,11 @@ class LossDetector {
   const EventNumbering& get_numbering() const { return numbering_; }
   /// As of the last supervision; null for an element that the site does not watch.
   const ElementStatus* find_status(ContingencyId contingency) const;
+  /// Whether the element is in service and carries power; nullopt if the site does not watch it, or
+  /// its relays do not show that.
+  std::optional<bool> find_has_power(ContingencyId contingency, Duration now) const;
+  /// When the element last returned to service, on the monotonic clock.
+  std::optional<Duration> find_return_time(ContingencyId contingency) const;
   /// Whether some relay contradicts itself or the others, or did in the last seconds.
   bool has_disagreement(Duration now) const { return now < disagreement_until_; }
   /// The statuses for the next heartbeat.
@@ -81,6 +86,7 @@ class LossDetector {
     std::optional<bool> is_in_service;
     /// When is_in_service took its value. Absent if that says nothing of the element's other end.
     std::optional<Duration> changed_at;
+    std::optional<Duration> returned_at;
     Duration sample_due_at{};
     bool is_supply = false;
     std::optional<OldLoss> old_loss;

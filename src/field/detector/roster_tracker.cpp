@@ -6,6 +6,7 @@
 
 #include "field/detector/detector_parameters.hpp"
 #include "scheme/protocol/balance_step.hpp"
+#include "scheme/protocol/default_layout.hpp"
 #include "scheme/table/entry.hpp"
 
 namespace ras {
@@ -28,7 +29,8 @@ bool has_unreached_target(const RosterSummary& summary, ContingencyId contingenc
                           const CachedTable& table, const EventLog& events) {
   std::vector<ContingencyId> contingencies;
   for (const EventRecord& event : events.find_events_since(table.id.snapshot_time)) {
-    if (event.id.contingency != contingency && !adds_no_deficit(event)) {
+    // As in the entry rule, an event that names a roster has opened none of the table's targets.
+    if (event.id.contingency != contingency && !adds_no_deficit(event) && !names_roster(event)) {
       contingencies.push_back(event.id.contingency);
     }
   }

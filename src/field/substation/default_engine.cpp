@@ -226,7 +226,7 @@ std::optional<RosterReply> DefaultEngine::answer_poll(NodeId coordinator, const 
       original_interval_.share_kw,
       substation_.share_kw,
       common_.stack_kw,
-      get_planned_share().share_kw > 0
+      get_planned_share().share_kw > 0 && !(history_.interval && history_.interval->is_separated)
           ? static_cast<std::int32_t>(std::min<std::int64_t>(load_kw, max_default_kw))
           : 0,
       history_.base_time,
@@ -257,6 +257,16 @@ std::int64_t DefaultEngine::get_start_kw(const EventRecord& event) const {
   return start_kw;
 }
 
+// An element that has opened or recovered can only have another loss after a return, so each loss
+// of a radial line takes a supply with it once.
+bool DefaultEngine::has_returned_since(const EventRecord& event, TimePoint time) const {
+  return std::ranges::any_of(history_.losses, [&](const CountedLoss& loss) {
+    return loss.contingency == event.id.contingency && loss.kind != StepKind::partial_loss &&
+           loss.detected_at >= time - timing::loss_window &&
+           loss.detected_at < event.detected_at - timing::loss_window;
+  });
+}
+
 DefaultLoss DefaultEngine::make_loss(const EventRecord& event) const {
   DefaultLoss loss{event.id.contingency, get_removed_kw(event)};
   if (event.default_start && event.default_start->is_inverted && loss.power_kw < 0 &&
@@ -266,7 +276,8 @@ DefaultLoss DefaultEngine::make_loss(const EventRecord& event) const {
   }
   for (const CountedLoss& counted : history_.losses) {
     if (is_shared_loss(common_, loss.contingency, counted.contingency,
-                       event.detected_at - counted.detected_at)) {
+                       event.detected_at - counted.detected_at) &&
+        !has_returned_since(event, counted.detected_at)) {
       loss.shared_kw += counted.added.loss_kw;
     }
   }
@@ -277,7 +288,7 @@ DefaultDemand DefaultEngine::apply_loss(const EventRecord& event) {
   measure_loads();
   const DefaultState before = state_;
   const DefaultDemand demand =
-      is_surplus_step(event)
+      is_surplus_step(event) || has_no_lost_supply(event)
           ? DefaultDemand{}
           : apply_default_loss(common_, substation_, make_loss(event), load_kw_, state_);
   if (history_.losses.size() == max_loss_count) {
@@ -390,7 +401,7 @@ StackInterval DefaultEngine::get_planned_share() const {
 }
 
 std::int64_t DefaultEngine::compute_lost_supply_kw(const EventRecord& event) const {
-  if (event.is_disarmed || is_surplus_step(event) ||
+  if (event.is_disarmed || is_surplus_step(event) || has_no_lost_supply(event) ||
       event.id.contingency >= common_.contingencies.size() ||
       common_.contingencies[event.id.contingency].state != ContingencyState::armed ||
       common_.contingencies[event.id.contingency].loss_permille == 0) {

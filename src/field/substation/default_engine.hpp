@@ -80,6 +80,9 @@ class DefaultEngine {
   bool is_counted(const EventRecord& event) const { return find_counted_loss(event) != nullptr; }
   void measure_loads();
   void decay_relief(TimePoint now);
+  /// Whether a counted loss of the event's element shows that the event is no part of a loss at the
+  /// time.
+  bool has_returned_since(const EventRecord& event, TimePoint time) const;
   DefaultLoss make_loss(const EventRecord& event) const;
   DefaultDemand apply_loss(const EventRecord& event);
   DefaultDemand count_loss(const EventRecord& event, TimePoint now);

@@ -220,7 +220,7 @@ bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool 
       return false;
     }
     command_units(event, prefix.table.version, now);
-    append_reclosed_feeders(*table, event.id.contingency);
+    append_reclosed_feeders(*table, event);
     append_undone_trips(prefix);
     append_top_up(live, prefix, *table);
     live.used_version = prefix.table.version;
@@ -437,8 +437,12 @@ void TripEngine::append_undone_trips(const EventPrefix& prefix) {
 }
 
 // A table that is older than a reclose by hand takes the earlier sheds to be still in place, and so
-// omits a line's relief. A loss of supply always adds its full amount from other feeders.
-void TripEngine::append_reclosed_feeders(const CachedTable& table, ContingencyId contingency) {
+// omits a line's relief. A loss of supply always adds its full amount from other feeders. For a
+// line that states one, the table has deducted only what it has shed within timing::table_life.
+void TripEngine::append_reclosed_feeders(const CachedTable& table, const EventRecord& event) {
+  const ContingencyId contingency = event.id.contingency;
+  const TimePoint shed_since =
+      event.lost_supply_kw ? table.id.snapshot_time - timing::table_life : TimePoint::min();
   const CommonSection& common = table.content->common;
   if (get_contingency_state(common, contingency) != ContingencyState::armed ||
       common.contingencies[contingency].loss > 0) {
@@ -446,7 +450,8 @@ void TripEngine::append_reclosed_feeders(const CachedTable& table, ContingencyId
   }
   for (const FeederId feeder : context_.breakers.get_feeders()) {
     const auto& last_trip = context_.breakers.get_last_trip(feeder);
-    if (!last_trip || !last_trip->event || local_default_.is_protected(feeder) ||
+    if (!last_trip || !last_trip->event || last_trip->event->detected_at < shed_since ||
+        local_default_.is_protected(feeder) ||
         context_.breakers.get_reclose_time(feeder) <=
             std::max(last_trip->record.commanded_at,
                      table.id.snapshot_time - timing::arrival_bound)) {

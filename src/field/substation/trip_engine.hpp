@@ -96,7 +96,7 @@ class TripEngine {
   /// For a substation that lacks the table.
   void append_bitmap_feeders(const LiveEvent& live, const EventPrefix& prefix, TimePoint now);
   void append_undone_trips(const EventPrefix& prefix);
-  void append_reclosed_feeders(const CachedTable& table, ContingencyId contingency);
+  void append_reclosed_feeders(const CachedTable& table, const EventRecord& event);
   /// While is_provisional, a later call for the same feeders can state another version.
   void command_selection(const EventRecord& event, Version version, TimePoint now,
                          bool is_provisional = false);

@@ -51,9 +51,15 @@ inline bool is_surplus_step(const EventRecord& event) {
   return get_step_kind(event) == StepKind::recovery;
 }
 
-/// Whether the record opens nothing: it is a surplus, or the loss of a unit that was commanded.
+/// Whether the record is a loss that has taken no further supply from the main island.
+inline bool has_no_lost_supply(const EventRecord& event) {
+  return event.lost_supply_kw && *event.lost_supply_kw <= 0;
+}
+
+/// Whether the record opens nothing: it is a surplus, the loss of a unit that was commanded, or a
+/// loss of no supply.
 inline bool adds_no_deficit(const EventRecord& event) {
-  return is_surplus_step(event) || event.commanded_by.has_value();
+  return is_surplus_step(event) || event.commanded_by.has_value() || has_no_lost_supply(event);
 }
 
 /// Whether a node of format level 0 would take the record for a whole loss.

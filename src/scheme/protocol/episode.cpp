@@ -32,7 +32,8 @@ auto get_report_rank(const EventRecord& report) {
   return std::tuple(report.detected_at + hold + penalty, report.detected_at, ~report.table.version,
                     report.id, report.power_kw, report.remaining_kw, !report.witness_kw,
                     report.witness_kw, report.default_start, ~report.manual_shed_kw,
-                    !report.commanded_by, report.commanded_by, report.candidate_mask);
+                    !report.commanded_by, report.commanded_by, report.candidate_mask,
+                    !report.lost_supply_kw, report.lost_supply_kw);
 }
 
 /// Whether the report had expired when it was sent, and its partner's can still be in flight. It

@@ -43,7 +43,7 @@ EntryExtent EpisodeBalance::append_events(const CommonSection& common,
   for (const EventRecord& event : events) {
     // The side of a split that names a roster sheds the whole loss, and none of this table's
     // targets.
-    if (event.commanded_by || names_roster(event)) {
+    if (event.commanded_by || has_no_lost_supply(event) || names_roster(event)) {
       continue;
     }
     add_event(common, event);
@@ -72,6 +72,7 @@ void EpisodeBalance::add_event(const CommonSection& common, const EventRecord& e
                                       : std::max<std::int64_t>(reported_kw, 0);
     series_.push_back({id, start_kw, std::min<std::int64_t>(start_kw, event.witness_kw.value_or(0)),
                        start_kw, start_kw});
+    series_.back().stated_kw = event.lost_supply_kw.value_or(0);
   }
   Series& series = is_first ? series_.back() : *latest;
 
@@ -85,7 +86,7 @@ void EpisodeBalance::add_event(const CommonSection& common, const EventRecord& e
       (rule == nullptr || series.start_kw >= rule->min_power_kw)) {
     series.is_member = true;
     members_.push_back(id);
-    has_late_member_ |= has_earlier_loss && rule != nullptr;
+    has_late_member_ |= has_earlier_loss && rule != nullptr && !rule->is_on_other_island;
   }
 }
 
@@ -119,12 +120,37 @@ std::uint64_t EpisodeBalance::count_other_supply(const CommonSection& common,
   return supply;
 }
 
+std::uint64_t EpisodeBalance::count_stated_excess(const CommonSection& common,
+                                                  const Series& line) const {
+  if (line.stated_kw == 0) {
+    return 0;
+  }
+  std::uint64_t member_supply = 0;
+  std::uint64_t other_supply = 0;
+  for (const Series& series : series_) {
+    if (is_armed(common, series.contingency) &&
+        is_behind(common.contingencies, series.contingency, line.contingency)) {
+      member_supply += series.is_member ? common.contingencies[series.contingency].supply : 0;
+      other_supply += count_other_supply(common, series);
+    }
+  }
+  const ContingencyRule& rule = common.contingencies[line.contingency];
+  const std::uint64_t stated = std::min(convert_to_balance_units(common, line.stated_kw),
+                                        std::uint64_t{rule.supply} + rule.max_excess);
+  return stated -
+         std::min(stated, std::max<std::uint64_t>(rule.supply, member_supply) + other_supply);
+}
+
 PrefixBalance EpisodeBalance::compute_balance(const CommonSection& common) const {
   PrefixBalance balance{.has_late_member = has_late_member_};
   std::int64_t surplus_kw = manual_shed_kw_;
   for (const Series& series : series_) {
+    if (is_on_other_island(common, series.contingency)) {
+      continue;
+    }
     const bool is_shed_for = is_armed(common, series.contingency);
-    balance.other_supply += is_shed_for ? count_other_supply(common, series) : 0;
+    balance.other_supply +=
+        is_shed_for ? count_other_supply(common, series) + count_stated_excess(common, series) : 0;
     surplus_kw += std::max<std::int64_t>(
         0, series.level_kw - (is_shed_for ? series.min_level_kw : series.start_kw));
   }

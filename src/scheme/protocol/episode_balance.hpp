@@ -37,11 +37,15 @@ class EpisodeBalance {
     /// The last opening has had no recovery.
     bool is_open = false;
     bool is_member = false;
+    /// The EventRecord::lost_supply_kw of its first record, or 0.
+    std::int64_t stated_kw = 0;
   };
 
   void add_event(const CommonSection& common, const EventRecord& event);
   /// What the series adds to the balance beyond its contingency's own rule, in balance units.
   std::uint64_t count_other_supply(const CommonSection& common, const Series& series) const;
+  /// What a radial line's stated loss exceeds its rule and the losses behind it by, likewise.
+  std::uint64_t count_stated_excess(const CommonSection& common, const Series& line) const;
 
   std::vector<Series> series_;
   std::vector<ContingencyId> members_;

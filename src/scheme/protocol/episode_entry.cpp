@@ -110,7 +110,7 @@ bool TargetSelector::is_relief_in_doubt(const CommonSection& common,
                                         std::span<const EventRecord> events) {
   const EventId& id = events.back().id;
   if (id.is_test || get_contingency_state(common, id.contingency) != ContingencyState::armed ||
-      common.contingencies[id.contingency].loss > 0) {
+      common.contingencies[id.contingency].loss > 0 || is_on_other_island(common, id.contingency)) {
     return false;
   }
   const EntryExtent extent = balance_.evaluate_events(common, events);

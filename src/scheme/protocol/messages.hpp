@@ -113,6 +113,11 @@ struct EventRecord {
   /// timing::arrival_bound: the time from its detection until then. Its table, its hold and its
   /// rank are those of an event that was detected at the sending.
   Duration send_delay{};
+  /// From format level 2: what the main island has lost, if the table cannot know that; see
+  /// protocol/radial_supply.hpp. It is 0 for a supply behind a radial line that has just opened,
+  /// and for a radial line that has gained a parallel path. The record then adds nothing to any
+  /// entry. It is positive for a radial line that has returned too recently for the table.
+  std::optional<std::int32_t> lost_supply_kw;
   /// Not stored or compared, and sent only beside the records of a notice or a LossHistory. Absent
   /// in a record that was sent under KeyScheme::shared.
   std::optional<ReportOrigin> origin;
@@ -120,7 +125,7 @@ struct EventRecord {
   RAS_FIELDS(id, detected_at, table, stored_episode_start, hold, removed_field,
              stored_standing_contingencies, power_kw, max_clock_lead, is_disarmed, clock_correction,
              remaining_kw, witness_kw, default_start, manual_shed_kw, commanded_by, candidate_mask,
-             send_delay)
+             send_delay, lost_supply_kw)
   bool operator==(const EventRecord& other) const { return tie_fields() == other.tie_fields(); }
 };
 

@@ -6,6 +6,7 @@
 #include "scheme/protocol/event_sources.hpp"
 #include "scheme/protocol/format_level.hpp"
 #include "scheme/protocol/output_switch.hpp"
+#include "scheme/protocol/radial_supply.hpp"
 #include "scheme/table/default_state.hpp"
 
 namespace ras {
@@ -43,6 +44,8 @@ struct TableHeader {
   std::vector<ContingencyId> island_contingencies;
   /// It applies from the table's arrival, and outlasts the table.
   OutputSwitch output_switch;
+  /// From format level 2, in ascending order of line.
+  std::vector<RadialSupply> radial_supplies;
 
   ZoneId get_substation_zone(SubstationId substation, ZoneId provisioned_zone) const {
     const auto listed = substation_zones.find(substation);
@@ -52,7 +55,7 @@ struct TableHeader {
   RAS_FIELDS(activation_time, removed_field, covered_counts, default_table, recloses_feeders,
              removed_field, removed_field, default_state, event_sources, default_gaps,
              protected_feeders, substation_zones, unheard_detectors, format_level,
-             island_contingencies, output_switch)
+             island_contingencies, output_switch, radial_supplies)
 };
 
 /// The part of a table that field nodes receive, encoded by table/table_codec.hpp. A local

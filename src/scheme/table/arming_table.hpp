@@ -128,6 +128,8 @@ struct ContingencyRule {
   std::uint32_t source_count = 1;
   /// In ascending order of partner. Only a line with a loss of 0 has any.
   std::vector<PairUnits> pair_units;
+  /// From format level 2. Its constraints are all of its entry, and no storm budget applies to it.
+  bool is_on_other_island = false;
 
   bool operator==(const ContingencyRule&) const = default;
 };

@@ -74,9 +74,10 @@ StackInterval compute_stack_interval(const DefaultCommon& common,
   };
   const std::int32_t start_kw = subtract_gaps(substation.start_kw);
   const std::int64_t end_kw = std::int64_t{substation.start_kw} + substation.share_kw;
+  const auto own_gaps = std::ranges::equal_range(gaps, end_kw, {}, &StackGap::end_kw);
   return {start_kw, subtract_gaps(end_kw) - start_kw, subtract_gaps(common.stack_kw),
-          std::ranges::any_of(std::ranges::equal_range(gaps, end_kw, {}, &StackGap::end_kw),
-                              &StackGap::is_capped)};
+          std::ranges::any_of(own_gaps, &StackGap::is_capped),
+          std::ranges::any_of(own_gaps, &StackGap::is_separated)};
 }
 
 void set_stack_interval(const StackInterval& interval, DefaultCommon& common,

@@ -25,9 +25,15 @@ struct StackGap {
   std::int32_t total_kw = 0;
   /// The zone's cap has no room for the substation's feeders, so its quotas lapse too.
   bool is_capped = false;
+  /// From format level 2: it has feeders on another island, or behind a line that supplies the main
+  /// one. So it offers no load to a roster.
+  bool is_separated = false;
+
+  /// See RAS_FIELDS.
+  static constexpr std::size_t min_field_count = 3;
 
   bool operator==(const StackGap&) const = default;
-  RAS_FIELDS(end_kw, total_kw, is_capped)
+  RAS_FIELDS(end_kw, total_kw, is_capped, is_separated)
 };
 
 /// A substation's share, in a stack from which the gaps have been removed.
@@ -35,11 +41,12 @@ struct StackInterval {
   std::int32_t start_kw = 0;
   std::int32_t share_kw = 0;
   std::int32_t stack_kw = 1;
-  /// See StackGap.
+  /// See StackGap for these two.
   bool is_capped = false;
+  bool is_separated = false;
 
   bool operator==(const StackInterval&) const = default;
-  RAS_FIELDS(start_kw, share_kw, stack_kw, is_capped)
+  RAS_FIELDS(start_kw, share_kw, stack_kw, is_capped, is_separated)
 };
 
 }  // namespace ras

@@ -44,11 +44,26 @@ class ActiveSet {
     }
   }
 
+  /// The members that select the constraints' feeders: the first relieved_count, and the later ones
+  /// of other islands.
+  static ActiveSet select_relieved(const CommonSection& common,
+                                   std::span<const ContingencyId> contingencies,
+                                   std::size_t relieved_count) {
+    ActiveSet members(common, contingencies.first(relieved_count), false);
+    for (const ContingencyId id : contingencies.subspan(relieved_count)) {
+      if (is_on_other_island(common, id)) {
+        members.later_ = contingencies.subspan(relieved_count);
+        members.member_filter_.set(id % members.member_filter_.size());
+      }
+    }
+    return members;
+  }
+
   std::uint64_t compute_level(std::span<const Term> terms) const {
     std::uint64_t level = 0;
     for (const Term& term : terms) {
       // The terms are in ascending order of size, and nearly all are for pairs and triples.
-      if (term.contingencies.size() > relieved_.size()) {
+      if (term.contingencies.size() > relieved_.size() + later_.size()) {
         break;
       }
       if (std::ranges::all_of(term.contingencies, [&](auto id) { return is_member(id); })) {
@@ -355,7 +370,7 @@ class ActiveSet {
 
   void mark_packed_feeders(const PackedConstraints& packed, std::span<FeederId> flags) const {
     for (std::size_t constraint = 0; constraint < packed.get_count(); ++constraint) {
-      const std::uint64_t level = packed.compute_level(constraint, relieved_.size(),
+      const std::uint64_t level = packed.compute_level(constraint, relieved_.size() + later_.size(),
                                                        [&](auto id) { return is_member(id); });
       packed.visit_feeders(constraint, level, [&](const ArmedFeeder& armed) {
         if (armed.feeder_index < flags.size()) {
@@ -367,7 +382,8 @@ class ActiveSet {
 
   bool is_member(ContingencyId id) const {
     return member_filter_[id % member_filter_.size()] && is_active(id) &&
-           std::ranges::find(relieved_, id) != relieved_.end();
+           (std::ranges::find(relieved_, id) != relieved_.end() ||
+            (std::ranges::find(later_, id) != later_.end() && is_on_other_island(common_, id)));
   }
 
   bool is_active(ContingencyId contingency) const {
@@ -385,9 +401,11 @@ class ActiveSet {
   /// Whether a relieved member trips a unit, by itself or with some partner.
   bool has_units_ = false;
   std::span<const ContingencyId> relieved_;
+  /// The contingencies after relieved_, if select_relieved has found one of another island there.
+  std::span<const ContingencyId> later_;
   bool is_test_;
   std::int64_t other_supply_;
-  /// By ID, modulo its size: false if no such ID is in relieved_.
+  /// By ID, modulo its size: false if no such ID is a member.
   std::bitset<1024> member_filter_;
   /// The first members that have another member behind them.
   std::array<ContingencyId, max_alternative_count> alternative_lines_{};
@@ -399,6 +417,7 @@ bool is_assured(const CommonSection& common, std::span<const ContingencyId> even
   std::size_t armed_count = 0;
   for (const ContingencyId id : events) {
     if (get_contingency_state(common, id) == ContingencyState::armed &&
+        !is_on_other_island(common, id) &&
         (common.units.empty() || !is_commanded_loss(common, events, events.size(), id))) {
       const ContingencyRule& rule = common.contingencies[id];
       if (++armed_count > common.storm.assured_count ||
@@ -418,6 +437,7 @@ std::uint32_t find_surplus_margin(const CommonSection& common,
   ContingencySet members;
   for (const ContingencyId id : events) {
     if (get_contingency_state(common, id) == ContingencyState::armed &&
+        !is_on_other_island(common, id) &&
         (common.units.empty() || !is_commanded_loss(common, events, events.size(), id))) {
       if (members.size() == ContingencySet::max_size || std::ranges::count(members, id) > 0) {
         return 0;
@@ -467,6 +487,11 @@ bool fits_budget(const CommonSection& common, std::span<const ContingencyId> pre
 ContingencyState get_contingency_state(const CommonSection& common, ContingencyId contingency) {
   return contingency < common.contingencies.size() ? common.contingencies[contingency].state
                                                    : ContingencyState::out_of_service;
+}
+
+bool is_on_other_island(const CommonSection& common, ContingencyId contingency) {
+  return contingency < common.contingencies.size() &&
+         common.contingencies[contingency].is_on_other_island;
 }
 
 // No event gets its relief ahead of an earlier one. So a table that takes over in a storm allows
@@ -549,7 +574,7 @@ void select_feeders(const CommonSection& common, const ZoneSection& zone,
 void select_feeders(const CommonSection& common, const ZoneSection& zone,
                     std::span<const ContingencyId> contingencies, const EntryExtent& extent,
                     std::vector<FeederId>& out) {
-  ActiveSet(common, contingencies.first(extent.relieved_count), false)
+  ActiveSet::select_relieved(common, contingencies, extent.relieved_count)
       .select_feeders(zone, extent.balance_level, out);
 }
 
@@ -567,7 +592,7 @@ std::vector<FeederId> get_entry(const ArmingTable& table,
 std::vector<FeederId> get_entry(const ArmingTable& table,
                                 std::span<const ContingencyId> contingencies,
                                 const EntryExtent& extent) {
-  return ActiveSet(table.common, contingencies.first(extent.relieved_count), false)
+  return ActiveSet::select_relieved(table.common, contingencies, extent.relieved_count)
       .collect_entry(table.zones, extent.balance_level);
 }
 
@@ -616,7 +641,7 @@ std::vector<FeederId> list_withheld_feeders(const ArmingTable& table,
   if (extent.relieved_count < contingencies.size()) {
     std::ranges::set_difference(
         ActiveSet(table.common, contingencies, false).collect_entry(table.zones),
-        ActiveSet(table.common, contingencies.first(extent.relieved_count), false)
+        ActiveSet::select_relieved(table.common, contingencies, extent.relieved_count)
             .collect_entry(table.zones, extent.balance_level),
         std::back_inserter(withheld));
   }

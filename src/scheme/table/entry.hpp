@@ -13,6 +13,9 @@ namespace ras {
 /// out_of_service for a contingency that the table does not know.
 ContingencyState get_contingency_state(const CommonSection& common, ContingencyId contingency);
 
+/// See ContingencyRule::is_on_other_island.
+bool is_on_other_island(const CommonSection& common, ContingencyId contingency);
+
 /// All that the entry rule derives from the common section. It is the same in every zone.
 struct EntryExtent {
   /// See count_relieved_events.

@@ -21,6 +21,8 @@ constexpr std::uint32_t packed_format_version = 6;
 constexpr std::uint32_t packed_unit_format_version = 7;
 constexpr std::uint32_t zone_load_format_version = 2;
 constexpr std::uint32_t packed_zone_format_version = 3;
+/// The packed formats add this to the state of a contingency on another island.
+constexpr std::int64_t island_state_offset = contingency_state_names.size();
 
 enum CommonColumn : std::uint8_t {
   common_scalars,
@@ -168,7 +170,10 @@ void read_constraints(ColumnReader& reader, std::int64_t contingency_count, Zone
 
 ContingencyRule read_contingency_rule(ColumnReader& reader, std::int64_t segment_count) {
   ContingencyRule rule;
-  rule.state = ContingencyState(reader.read(states, 0, 0, contingency_state_names.size()));
+  const bool is_packed = reader.get_format_version() >= packed_format_version;
+  const std::uint32_t state = reader.read(states, 0, 0, (is_packed ? 2 : 1) * island_state_offset);
+  rule.state = ContingencyState(state % island_state_offset);
+  rule.is_on_other_island = state >= island_state_offset;
   rule.loss = reader.read(losses);
   rule.credits.resize(reader.read_count(credit_counts, credit_segments));
   std::int64_t next_segment = 0;
@@ -264,7 +269,8 @@ Bytes encode_common_section(const CommonSection& common, SectionLayout layout) {
                              std::ssize(common.segment_sizes), std::ssize(common.contingencies)};
   columns[segment_sizes].assign(common.segment_sizes.begin(), common.segment_sizes.end());
   for (const ContingencyRule& rule : common.contingencies) {
-    columns[states].push_back(static_cast<std::int64_t>(rule.state));
+    columns[states].push_back(static_cast<std::int64_t>(rule.state) +
+                              (is_packed && rule.is_on_other_island ? island_state_offset : 0));
     columns[losses].push_back(rule.loss);
     columns[credit_counts].push_back(std::ssize(rule.credits));
     std::int64_t next_segment = 0;

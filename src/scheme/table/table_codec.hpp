@@ -9,7 +9,7 @@
 namespace ras {
 
 enum class SectionLayout : std::uint8_t {
-  /// Of format levels 0 and 1. It has no ContingencyRule::pair_units.
+  /// Of format levels 0 and 1. It has no ContingencyRule::pair_units or is_on_other_island.
   plain,
   /// From format level 2: a field node reads the terms and the constraints in place.
   packed,

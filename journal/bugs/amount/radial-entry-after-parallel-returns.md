@@ -1,0 +1,13 @@
+# A line that was no longer radial shed its whole supply
+
+**Found by** an independent tester (a model).
+
+**How it showed.** One circuit of an import closed, and the other opened 0.6 s later. 698 MW was shed with no supply lost.
+
+**Cause.** The table had the line as radial, and a line's entry ignored its report.
+
+**Fix.** The detector states that no supply is lost; see [the stated loss](../../stated-loss.md). The rerun shed nothing.
+
+**Cost.** If the site does not watch the parallel branch, the first 750 ms after its closing remain, since a fault depresses the flow in the same way.
+
+**Test.** `RadialSupplyTest.LineShedsNothingOnceItsParallelCircuitHasReturned` and `FlowShowsTheReturnOfAParallelCircuitThatAnotherSiteWatches`.

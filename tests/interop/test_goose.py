@@ -1,8 +1,11 @@
 """The shipped daemons against equipment that speaks GOOSE, with tshark as the judge."""
 
+import itertools
+import time
+
 import pytest
 from cluster_support import wait_until
-from field_equipment import FEEDER_COUNT, MEMBERS_PER_COMMAND
+from field_equipment import FEEDER_COUNT, MEMBERS_PER_COMMAND, FieldEquipment
 from field_site import EQUIPMENT_ADDRESSES, VLAN_ID, FieldSite
 from goose_wire import EQUIPMENT_MAC, QUALITY_TEST, EthernetWire, encode_float, encode_pdu
 from network_namespace import DAEMON_INTERFACE
@@ -10,6 +13,16 @@ from packet_capture import PacketCapture
 
 COMMANDS = 'goose.gocbRef == "S1RAS0/LLN0$GO$Command"'
 TESTS = 'goose.gocbRef == "S1RAS0/LLN0$GO$Test"'
+BREAKER_OPENING_S = 0.05
+
+
+class TimedBreakers(FieldEquipment):
+    """A command is withdrawn once its breaker has opened, so it is repeated only until then."""
+
+    def operate_breaker(self, feeder, command):
+        if command[0] != b"\x00" and not self.trips:
+            time.sleep(BREAKER_OPENING_S)
+        super().operate_breaker(feeder, command)
 
 
 def start_capture(namespace, link, path):
@@ -24,7 +37,7 @@ def start_capture(namespace, link, path):
 def test_a_relay_trip_opens_breakers_and_tshark_decodes_the_commands(namespace, tmp_path, link):
     site = FieldSite(namespace, tmp_path, link)
     capture = start_capture(namespace, link, tmp_path / "goose.pcapng")
-    with site.run_with_equipment() as equipment:
+    with site.run_with_equipment(TimedBreakers) as equipment:
         equipment.trip_interconnector()
         equipment.wait_for_trips(equipment.tripped_at)
         fields = ["stNum", "sqNum", "boolean", "integer", "unsigned", "numDatSetEntries", "confRev"]
@@ -33,7 +46,9 @@ def test_a_relay_trip_opens_breakers_and_tshark_decodes_the_commands(namespace, 
                 f"{COMMANDS} and goose.boolean == 1", *(f"goose.{field}" for field in fields)
             )
         )
-        (withdrawn,) = capture.wait_for_fields(f"{COMMANDS} and goose.stNum == 3", "goose.boolean")
+        capture.wait_for_fields(
+            f"{COMMANDS} and goose.stNum > 2 and not goose.boolean == 1", "goose.stNum"
+        )
 
     equipment.check_shed_deadline(list(equipment.trips), equipment.tripped_at)
     tripped = [feeder for feeder in range(FEEDER_COUNT) if booleans[2 * feeder] == "1"]
@@ -45,7 +60,11 @@ def test_a_relay_trip_opens_breakers_and_tshark_decodes_the_commands(namespace, 
         event_sequence, version = unsigneds[2 * feeder :][:2]
         assert f"{contingency}-{event_sequence}" in site.list_reported_events()
         assert cause == "0" and int(version) > 0
-    assert set(withdrawn) == {"0"}
+    # Each later state only withdraws commands, and the last has none.
+    states = capture.read_fields(f"{COMMANDS} and goose.stNum >= 2", "goose.boolean")
+    asserted = [{index for index, value in enumerate(row) if value == "1"} for (row,) in states]
+    assert all(later <= earlier for earlier, later in itertools.pairwise(asserted))
+    assert not asserted[-1]
     repeats = capture.read_fields(f"{COMMANDS} and goose.stNum == 2", "goose.sqNum")
     assert [int(row[0][0]) for row in repeats] == list(range(len(repeats))) and len(repeats) > 1
 

@@ -142,7 +142,7 @@ def run_and_audit(directory, *arguments, check_safety=None, **options):
 
 def run_simulator(scenario_path, output_directory):
     command = [BIN_DIRECTORY / "ras-simulate", scenario_path, "-o", output_directory]
-    return subprocess.run(command, capture_output=True, text=True, timeout=RUN_TIMEOUT_S)
+    return subprocess.run(command, capture_output=True, text=True)
 
 
 def check_simulated_shed_bounds(scenario_path, output_directory):

@@ -175,7 +175,15 @@ TEST_F(DefaultEngineTest, DoesNotCountAListedLossAgainAfterARestart) {
   EXPECT_THAT(deliver_event({earlier}), ElementsAre(0, 1));
 }
 
+TEST_F(DefaultEngineTest, FeederWhoseMeterReadsAnImpossibleLoadCountsAsNominal) {
+  report_feeder(0, true, 3276.7);
+  advance_to(now + 1s);
+  report_feeder(0, true, 3276.7);
+  EXPECT_THAT(lose_power(0, 33'500), ElementsAre(0, 1));
+}
+
 TEST_F(DefaultEngineTest, ChoosesByMeasuredLoadAndPosition) {
+  restart_on_default({}, 2, 3'000);
   report_feeder(0, false);
   report_feeder(1, true, -1);
   report_feeder(2, true, 6.5);

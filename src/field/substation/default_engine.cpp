@@ -17,6 +17,17 @@ namespace {
 
 /// Far more than the events that can be live, or open against one table, at a time.
 constexpr std::size_t max_loss_count = 256;
+/// A reading above this multiple of a feeder's nominal load, or of min_nominal_kw, is a fault of
+/// its meter.
+constexpr double max_nominal_multiple = 2.5;
+constexpr std::int32_t min_nominal_kw = 50;
+
+/// The nominal load replaces a reading that is absent, or that the feeder cannot carry.
+std::int32_t estimate_load_kw(const DefaultFeeder& listed, std::optional<float> reading_mw) {
+  const double max_kw = max_nominal_multiple * std::max(listed.nominal_kw, min_nominal_kw);
+  return reading_mw && 1000.0 * *reading_mw <= max_kw ? convert_to_default_kw(*reading_mw)
+                                                      : listed.nominal_kw;
+}
 
 }  // namespace
 
@@ -175,7 +186,7 @@ void DefaultEngine::measure_loads() {
     if (is_protected(listed.feeder)) {
       return 0;
     }
-    return load_mw ? convert_to_default_kw(*load_mw) : listed.nominal_kw;
+    return estimate_load_kw(listed, load_mw);
   });
 }
 
@@ -388,7 +399,7 @@ std::int32_t DefaultEngine::find_trip_kw(const TripRecord& trip) const {
   if (listed == substation_.feeders.end()) {
     return 0;
   }
-  return trip.load_mw > 0 ? convert_to_default_kw(trip.load_mw) : listed->nominal_kw;
+  return trip.load_mw > 0 ? estimate_load_kw(*listed, trip.load_mw) : listed->nominal_kw;
 }
 
 bool DefaultEngine::has_quota(ContingencyId contingency) const {

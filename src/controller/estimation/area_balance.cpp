@@ -11,6 +11,23 @@ double get_median(std::vector<double> values) {
   return values.empty() ? NAN : select_quantile(std::move(values), 0.5);
 }
 
+/// A generator above this share of its capacity may not follow the others.
+constexpr double max_following_capacity_share = 0.97;
+
+/// In a swing the generators depart from their shares of the pick-up. deviations are fractions of
+/// their outputs.
+double estimate_swing_share(const std::vector<double>& deviations) {
+  // A smaller spread can come from the different times of the scans.
+  constexpr double min_spread = 0.02;
+  // Half of the spread is the amplitude, and the silent area can swing further than the others.
+  constexpr double swing_per_spread = 0.75;
+  if (deviations.empty()) {
+    return 0;
+  }
+  const double spread = select_quantile(deviations, 0.9) - select_quantile(deviations, 0.1);
+  return spread < min_spread ? 0 : swing_per_spread * spread;
+}
+
 }  // namespace
 
 GridReadings take_readings(const TelemetryStore& telemetry, TimePoint measured_since,
@@ -46,15 +63,28 @@ double estimate_load_drift(const GridReadings& before, const GridReadings& after
 void ReadingComparison::estimate_trends(const GridModel& model) {
   load_drift = estimate_load_drift(before, after);
   std::vector<double> pickups;
+  std::vector<PointId> points;
   for (std::uint32_t index = 0; index < model.generators.size(); ++index) {
     const PointId point{PointKind::generator, index};
     const double participation = model.generators[index].participation;
     if (participation > 0 && before.get_mw(point) != 0 && after.get_mw(point) != 0 &&
         !std::isnan(get_change_mw(point))) {
       pickups.push_back(get_change_mw(point) / participation);
+      if (after.get_mw(point) <
+          max_following_capacity_share * model.generators[index].capacity_mw) {
+        points.push_back(point);
+      }
     }
   }
   pickup_mw_per_participation = get_median(std::move(pickups));
+  std::vector<double> deviations;
+  deviations.reserve(points.size());
+  for (const PointId point : points) {
+    const double pickup_mw =
+        model.generators[point.index].participation * pickup_mw_per_participation;
+    deviations.push_back((get_change_mw(point) - pickup_mw) / std::abs(before.get_mw(point)));
+  }
+  swing_share = estimate_swing_share(deviations);
 }
 
 AreaBalancer::AreaBalancer(const Context& context)
@@ -101,6 +131,7 @@ AreaBalance AreaBalancer::measure_area(SubstationId start,
         area.unexplained_shed_mw -=
             tie.far_end.kind == PointKind::branch_from ? change_mw : -change_mw;
         area.has_measured_tie = true;
+        area.border_flow_mw += std::abs(comparison.after.get_mw(tie.far_end));
         area.measured_at =
             std::min(area.measured_at, context_.telemetry.find_point(tie.far_end)->value_at);
       }

@@ -40,6 +40,8 @@ struct ReadingComparison {
   std::map<std::uint32_t, bool> lost_generators;
   double load_drift = 0;
   double pickup_mw_per_participation = 0;
+  /// The fraction by which a swing between the generators can have moved any flow; 0 without one.
+  double swing_share = 0;
 
   /// NaN unless the point was measured both times.
   double get_change_mw(PointId point) const { return after.get_mw(point) - before.get_mw(point); }
@@ -48,7 +50,7 @@ struct ReadingComparison {
     return std::isnan(before.get_mw(point)) ? nominal_mw : before.get_mw(point);
   }
 
-  /// Sets load_drift and pickup_mw_per_participation.
+  /// Sets load_drift, pickup_mw_per_participation and swing_share.
   void estimate_trends(const GridModel& model);
 };
 
@@ -63,6 +65,8 @@ struct AreaBalance {
   double unexplained_shed_mw = 0;
   double unmeasured_load_mw = 0;
   double unmeasured_pickup_mw = 0;
+  /// The sum of the magnitudes of the flows across its border.
+  double border_flow_mw = 0;
 };
 
 class AreaBalancer {

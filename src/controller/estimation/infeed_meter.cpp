@@ -164,7 +164,8 @@ std::map<FeederId, InfeedMeter::Scan> InfeedMeter::measure_areas(
     }
     const double noise_mw =
         area.unmeasured_load_mw * drift_error + area.unmeasured_pickup_mw * pickup_error;
-    const double error_mw = noise_mw + area.unmeasured_load_mw * step_error;
+    const double error_mw = noise_mw + area.unmeasured_load_mw * step_error +
+                            area.border_flow_mw * comparison.swing_share;
     const double shed_mw =
         area.unexplained_shed_mw +
         compute_max_reclosed_mw(context_, area, comparison.before.taken_at - get_max_baseline_age(),

@@ -172,7 +172,8 @@ MessageRouter::Verdict MessageRouter::handle_confirmation(NodeId sender,
       components_.registry.add_witness(sender.index, selection->report, now);
     }
   }
-  for (const TripRecord& trip : components_.registry.resolve_ids(confirmation).trips) {
+  for (TripRecord trip : components_.registry.resolve_ids(confirmation).trips) {
+    trip.load_mw = components_.estimator.breakers.screen_recorded_mw(trip.actuator, trip.load_mw);
     components_.estimator.openings.record_trip(trip, false, now);
     components_.tracker.add_confirmed_trip(trip, now);
   }

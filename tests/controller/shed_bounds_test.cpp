@@ -1,5 +1,6 @@
 // The frequency after a shed, in states that one table alone does not cover.
 
+#include "controller/alarms/what_if.hpp"
 #include "tests/controller/shed_fixture.hpp"
 #include "tests/support/known_bugs.hpp"
 
@@ -39,6 +40,36 @@ TEST_F(ShedBounds, ManualShedAndLinesOnOneTableShareTheSafeSurplus) {
   }
   execute_orders_for(10s);
   EXPECT_LE(grid.get_max_frequency_hz(), 51.5);
+}
+
+TEST_F(ShedBounds, TripWithAnImpossibleReadingIsStoredWithTheScreenedLoad) {
+  run_for(4s);
+  event = trip_contingency(find_large_contingency());
+  const FeederId feeder = targets.front();
+  const double load_mw = grid.get_feeder_load_mw(feeder);
+  grid.set_feeder_closed(feeder, false);
+  const TripRecord trip{feeder,
+                        event.id,
+                        event.table.version,
+                        TripCause::table,
+                        TripOutcome::tripped,
+                        event.detected_at + 30ms,
+                        1e6F};
+  send_to_controllers(get_substation(feeder), Confirmation{{event}, {trip}, get_now()});
+  run_for(500ms);
+  const EventPointer stored = get_history().find_event(event.id);
+  ASSERT_THAT(stored->trips, testing::SizeIs(1));
+  EXPECT_NEAR(stored->trips.front().trip.load_mw, load_mw, 0.05 * load_mw);
+}
+
+TEST_F(ShedBounds, WhatIfCountsAManualShedUntilATableHasMeasuredIt) {
+  run_for(4s);
+  const TableId earlier = get_history().find_active_table(get_now())->image.id;
+  const double load_mw = execute(get_leader(), ShedManually{20}).load_mw;
+  execute_orders_for(6s);
+  EXPECT_EQ(sum_manual_sheds_mw(get_history(), earlier), load_mw);
+  EXPECT_EQ(
+      sum_manual_sheds_mw(get_history(), get_history().find_active_table(get_now())->image.id), 0);
 }
 
 TEST_F(ShedBounds, ManualShedAgainstADeficitWaitsForNoTable) {

@@ -25,6 +25,21 @@ float BreakerPositions::get_last_load_mw(ActuatorId actuator) const {
              : point.value_before_opening.value_or(0);
 }
 
+float BreakerPositions::screen_recorded_mw(ActuatorId actuator, float recorded_mw) const {
+  const PointRecord* const point = telemetry_.find_point(ras::get_point(actuator));
+  const double max_multiple =
+      actuator.is_unit() ? parameters_.max_capacity_multiple : parameters_.max_nominal_multiple;
+  if (point == nullptr || std::abs(recorded_mw) <= max_multiple * point->scale) {
+    return recorded_mw;
+  }
+  if (const float load_mw = get_last_load_mw(actuator); load_mw != 0) {
+    return load_mw;
+  }
+  const GridModel& model = telemetry_.get_model();
+  return float(actuator.is_unit() ? model.generators[actuator.index].output_mw
+                                  : model.feeders[actuator.index].load_mw);
+}
+
 TimePoint BreakerPositions::get_last_closed_time(ActuatorId actuator, TimePoint now) const {
   const PointRecord& point = get_point(actuator);
   return std::min(point.is_closed ? now : point.reclosed_at, point.closed_at);

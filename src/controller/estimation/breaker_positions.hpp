@@ -19,6 +19,9 @@ class BreakerPositions {
   /// The load, or that from before the latest opening while the breaker is open or the meter lags
   /// its reclose; 0 if that was not measured.
   float get_last_load_mw(ActuatorId actuator) const;
+  /// A substation records its meter's reading unscreened. Returns recorded_mw if the feeder or the
+  /// unit can carry that, and otherwise get_last_load_mw or, failing that, the nominal power.
+  float screen_recorded_mw(ActuatorId actuator, float recorded_mw) const;
   /// Whether it is closed and does not export, so that its trip would remove load.
   bool is_connected_load(ActuatorId actuator) const {
     return is_closed(actuator) && get_load_mw(actuator) >= 0;

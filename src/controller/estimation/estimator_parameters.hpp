@@ -30,10 +30,12 @@ struct EstimatorParameters {
   Duration opening_timeout = 2 * timing::breaker_time;
   /// Nobody restores a shed sooner.
   Duration min_restoration_time = 2s;
-  /// Nothing screens the load in a trip record, so it is exact only within this share of the
+  /// The load in a trip record is one reading, so it is exact only within this share of the
   /// table's. Without a table's, it may be up to max_nominal_multiple of the nominal load.
   double max_load_change = 0.3;
   double max_nominal_multiple = 2.5;
+  /// A unit's recorded output may be up to this multiple of its capacity.
+  double max_capacity_multiple = 1.5;
   /// An under-frequency relay that has not tripped this long after its stage was reached is not
   /// relied on. That of a substation that was down starts within relay_start_time.
   Duration underfrequency_timeout = 900ms;

@@ -123,6 +123,7 @@ void TripRecorder::append_trip(RecordTrips& batch, const TripRecord& trip) {
     return;
   }
   TripRecord& appended = batch.trips.emplace_back(StoredTrip{trip}).trip;
+  appended.load_mw = context_.estimator.breakers.screen_recorded_mw(trip.actuator, trip.load_mw);
   // A substation that has just started can trip a feeder before its first measurement. It removes
   // no load if the feeder was shed already.
   const auto& ledger = context_.state.get_ledger().get_entries();
@@ -152,9 +153,11 @@ void TripRecorder::append_statement(RecordTrips& batch, NodeStatement stated) {
   if (const EventRecord* const report = find_statement_report(stated.statement)) {
     append_unstored_event(batch, registry_.resolve_id(*report));
   } else if (auto& opening = std::get<UncommandedOpening>(stated.statement);
-             !opening.is_observed &&
              context_.telemetry.find_point(get_point(opening.actuator)) != nullptr) {
-    opening.load_mw = context_.estimator.breakers.get_last_load_mw(opening.actuator);
+    const BreakerPositions& breakers = context_.estimator.breakers;
+    opening.load_mw = opening.is_observed
+                          ? breakers.screen_recorded_mw(opening.actuator, opening.load_mw)
+                          : breakers.get_last_load_mw(opening.actuator);
   }
   batch.statements.push_back(std::move(stated));
 }

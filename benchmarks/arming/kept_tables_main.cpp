@@ -156,7 +156,7 @@ class KeptTablesRun {
         model_(load_grid(arguments.grid_file)),
         settings_(make_default_settings(model_)),
         random_(arguments.seed) {
-    history_.format_level = FormatLevel::level_1;
+    history_.format_level = newest_format_level;
     history_.models.push_back(std::make_shared<const ModelRevision>());
     history_.settings.push_back(
         std::make_shared<const SettingsRevision>(SettingsRevision{.settings = settings_}));

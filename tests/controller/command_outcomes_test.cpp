@@ -1,5 +1,7 @@
+#include <cmath>
 #include <numeric>
 
+#include "base/time_units.hpp"
 #include "tests/controller/shed_fixture.hpp"
 
 namespace ras {
@@ -68,6 +70,13 @@ TEST_F(CommandOutcomes, JammedBreakerOfAManualShedIsReplacedInItsZoneAndAlarmed)
               Each(ResultOf([&](FeederId feeder) { return model.get_feeder_zone(feeder); }, 2)));
   EXPECT_TRUE(has_alarm(0, alarm_names::breaker_failed));
   EXPECT_FALSE(has_alarm(0, alarm_names::command_failed));
+}
+
+TEST_F(CommandOutcomes, ReplacementOfAManualShedIsTheClosestFit) {
+  start_command(ShedManually{30, 2});
+  jammed_feeders = {result.feeders.front()};
+  execute_orders_for(3s);
+  EXPECT_THAT(shed_mw, DoubleNear(30, 1));
 }
 
 TEST_F(CommandOutcomes, ManualShedAwaitsThePositionsAfterItsLastOrder) {
@@ -153,6 +162,30 @@ TEST_F(CommandOutcomes, ManualShedsStopAtTheOverfrequencyLimit) {
   EXPECT_THAT(result.message, HasSubstr("over-frequency"));
   execute_orders_for(10s);
   EXPECT_THAT(grid.get_max_frequency_hz(), AllOf(Gt(50.5), Le(51.5)));
+}
+
+TEST_F(CommandOutcomes, ManualShedsStopAtTheOverfrequencyLimitOnFilteredMeters) {
+  constexpr double filter_s = 0.5;
+  double filtered_hz = grid.get_frequency_hz();
+  TimePoint filtered_at = get_now();
+  edit_sample = [&](PointSample& sample) {
+    if (sample.point.kind == PointKind::frequency) {
+      const double elapsed_s = to_seconds(get_now() - std::exchange(filtered_at, get_now()));
+      filtered_hz =
+          std::lerp(grid.get_frequency_hz(), filtered_hz, std::exp(-elapsed_s / filter_s));
+      sample.value = float(filtered_hz);
+    }
+  };
+  run_for(4s);
+  const TableDetails details = decode_stored_details(*get_history().find_active_table(get_now()));
+  ASSERT_EQ(execute(0, ShedManually{0.9 * details.safe_surplus_mw}).status,
+            CommandStatus::committed);
+  for (int step = 0; step < 20; ++step) {
+    execute_orders_for(100ms);
+    execute(0, ShedManually{0.15 * details.safe_surplus_mw});
+  }
+  execute_orders_for(10s);
+  EXPECT_LE(grid.get_max_frequency_hz(), 51.5);
 }
 
 TEST_F(CommandOutcomes, RestorationLeavesAnInhibitedFeederOpen) {

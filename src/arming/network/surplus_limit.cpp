@@ -1,8 +1,10 @@
 #include "arming/network/surplus_limit.hpp"
 
+#include <cmath>
 #include <numeric>
 
 #include "arming/estimation/operating_point.hpp"
+#include "base/time_units.hpp"
 #include "grid/frequency_response.hpp"
 #include "scheme/protocol/timing.hpp"
 
@@ -13,6 +15,8 @@ namespace {
 constexpr double wander_fraction = 0.001;
 /// A surplus has raised the frequency to its peak by this time.
 constexpr Duration max_rise_time = 10s;
+/// The time constant of the slowest frequency meter's filter.
+constexpr Duration max_frequency_filter_time = 500ms;
 
 /// Shares the mismatch between load and supply by participation, as the power flow does.
 void balance_dispatch(const GridModel& model, double load_mw, OperatingPoint& point) {
@@ -99,6 +103,16 @@ double compute_measured_surplus_mw(const GridModel& model, const GridSnapshot& s
   const double max_rise_hz =
       get_max_rise_hz(model.frequency) - std::clamp(-trend.drop_hz - wander_hz, 0.0, wander_hz);
   return std::max(0.0, compute_surplus_mw(model, snapshot, max_rise_hz, trend, unseen_mw));
+}
+
+Imbalance apply_meter_lag(const GridSnapshot& snapshot, Imbalance imbalance) {
+  if (const std::optional<FrequencyTrend>& trend = snapshot.frequency_trend;
+      trend && imbalance.time < trend->rate_measured_from) {
+    const Duration age = trend->rate_measured_from - imbalance.time;
+    imbalance.surplus_mw *= std::exp(-to_seconds(age) / to_seconds(max_frequency_filter_time));
+    imbalance.time = trend->rate_measured_from;
+  }
+  return imbalance;
 }
 
 double compute_safe_surplus_mw(const GridModel& model, const GridSnapshot& snapshot) {

@@ -18,6 +18,10 @@ double compute_quiet_surplus_mw(const GridModel& model, const GridSnapshot& snap
 /// limit will be reached anyway.
 double compute_measured_surplus_mw(const GridModel& model, const GridSnapshot& snapshot);
 
+/// The slowest frequency meter shows a shed only gradually. Returns the part of the imbalance that
+/// the snapshot's trend can still lack, dated so that the functions here add it to the trend.
+Imbalance apply_meter_lag(const GridSnapshot& snapshot, Imbalance imbalance);
+
 /// What a table may promise for its life: the smaller of the two, less reserved_surplus_mw.
 double compute_safe_surplus_mw(const GridModel& model, const GridSnapshot& snapshot);
 

@@ -2,6 +2,7 @@
 
 #include "arming/estimation/island_views.hpp"
 #include "arming/network/surplus_limit.hpp"
+#include "arming/optimization/closest_fit.hpp"
 #include "arming/optimization/makeup.hpp"
 #include "controller/backup_shed/replacement_loop.hpp"
 #include "controller/state/feeder_set.hpp"
@@ -103,7 +104,10 @@ LoopPlan plan_replacement(const GridModel& model, const PlanInputs& inputs,
           remove_commanded_feeders(list_order_candidates(model, inputs, *shortfall.details,
                                                          demand.action->field_command->zone),
                                    demand, point);
-      assign_feeders(select_by_priority(point.feeder_mw, candidates, shortfall.missing_mw),
+      const std::vector<std::size_t> ranks =
+          rank_candidates(model, inputs.settings->settings, inputs.state, candidates);
+      assign_feeders(select_nearest_fit(point.feeder_mw, candidates, ranks, shortfall.missing_mw,
+                                        max_shed_error * demand.required_mw),
                      point.feeder_mw, max_mw, action);
     } else {
       const StoredEvent& latest = *demand.episode.back();

@@ -82,7 +82,9 @@ void add_order_imbalances(const EstimateContext& context, GridSnapshot& snapshot
           order.cause != TripCause::relief || snapshot.time >= order.expires_at;
       if (const auto opening = context.estimator.openings.find_opening_since(
               feeder, order.issued_at, snapshot.time)) {
-        snapshot.recent_imbalances.push_back({opening->opened_at, opening->removed.upper_mw});
+        const Imbalance imbalance{opening->opened_at, opening->removed.upper_mw};
+        snapshot.recent_imbalances.push_back(
+            order.cause == TripCause::manual ? apply_meter_lag(snapshot, imbalance) : imbalance);
       } else if (!breakers.is_shown_closed(feeder, order.expires_at)) {
         snapshot.recent_imbalances.push_back({order.expires_at, breakers.get_load_mw(feeder)});
       }

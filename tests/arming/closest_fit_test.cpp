@@ -1,4 +1,4 @@
-#include "controller/commands/manual_shed_selection.hpp"
+#include "arming/optimization/closest_fit.hpp"
 
 #include <gmock/gmock.h>
 
@@ -25,6 +25,14 @@ TEST(ClosestFit, KeepsThePriorityOrder) {
 
 TEST(ClosestFit, TakesEveryCandidateIfTheAmountIsUnreachable) {
   EXPECT_EQ(select_test_fit({0, 0, 0, 0, 0}, 100).size(), 5);
+}
+
+TEST(NearestFit, OmitsAFeederOfWhichOverHalfWouldBeExcess) {
+  const std::vector<double> feeder_mw = {6, 16};
+  const std::vector<FeederId> candidates = {0, 1};
+  const std::vector<std::size_t> ranks = {0, 1};
+  EXPECT_THAT(select_nearest_fit(feeder_mw, candidates, ranks, 8, 1), UnorderedElementsAre(0));
+  EXPECT_THAT(select_nearest_fit(feeder_mw, candidates, ranks, 15, 1), UnorderedElementsAre(0, 1));
 }
 
 }  // namespace

@@ -1,0 +1,74 @@
+# Leads that nobody has followed up
+
+Independent testers (models) noted these on release 0.3 and on the build after it, and had no time for them. None is a confirmed find.
+"Read" means that it comes from reading the code, and "once" that it was seen in one run. Confirmed finds are in the [known issues](../README.md#known-issues).
+
+## The monitor-only switch
+
+- Without new tables, the switch does not reach a substation that cannot send to a controller, even if the detectors hear both. It stayed unconfirmed for 12 s.
+- A substation on an old or empty disk that is cut off still counts as confirmed (read).
+- `model provision` accepts a stale `/monitor-only` from a minority (read).
+- A pilot with an import has a permanent critical `import_limit_exceeded` with "limit 0 MW", where the page says "unknown".
+- If `on` is set while the scheme's time is fast, and the time is then set back, blocked events may be taken as real.
+- A substation that is rolled back to release 0.3 while monitor-only trips on its default (once). Only the alarm says so.
+- `ras-sim up --deployment` takes the switch from the controller's `default_table`, so it rehearses the position of `init` (read).
+- Blocked trips of the stages and the frequency loop count towards the 20,000 trips with no event. Ten large losses moved a real shed's incident out of `/incidents` while its 300 MW were open.
+
+## Units, restoration and reports
+
+- A line that recloses before its partner trips may still trip the pair's units.
+- After a restart of the controllers, a shed feeder at over three times its nominal load showed the nominal one: 3.8 MW for 12.9 (once).
+- "Restore zone" and "Restore all" list the previewed feeders but send only the zone, so one that is released meanwhile closes unseen (read).
+- A jammed stage breaker counts as a new failure of its incident every 2 s (read).
+- A late event gives its targets at healthy substations as `unreachable`, if the frequency loop has shed for it.
+- The live import limit is searched in DC alone if the state has no AC solution at any import. Only `ac_base_case` says so (read).
+
+## The EMS client
+
+- After a takeover, queued events with no time tag gave a zone's load as 480 MW for 500, for 0.4 s (once). Such an event overwrites the interrogation's value (read).
+- An unanswered interrogation blocks the later common addresses for 15 s each, and is repeated only after 300 s (read).
+- A frozen EMS value outvotes relays that read open until `stale_timeout_s`, so a lost import was armed again.
+- While its nodes are silent, a line that they saw open reads closed if the EMS has no position for it (once).
+
+## Upgrades and the study
+
+- A hold survived a rollback of every controller to release 0.2 (once), although the manual says that it is forgotten.
+- If no share is secure, `ras-study --curtail` reports the fully curtailed state. Such hours gave 43% of the gain in the pilot's AC study.
+- A series whose step changes from 60 to 15 minutes is weighted as if all steps were 15, with no note: 42 h for 96.
+
+## Not tried
+
+- The switch and units for pairs on over 39 substations, on a public grid, or with two releases.
+- libiec61850 and tshark as GOOSE peers, and an independent COMTRADE reader.
+- The limits of 10,000 events and 8 MiB of traces, and a snapshot transfer at rated size.
+
+## The console
+
+These were seen in Chromium on release 0.3.
+
+| steps | got | expected |
+| --- | --- | --- |
+| Inhibit a unit whose plant is cut off | "inhibited" while the settings are only `partial` | Not until it is in force |
+| Disarm an import and change the gain, at 1280 x 800 | The preview opens scrolled past its warnings | The warnings in view |
+| Jam three feeders that are each named "Bay 1" | Three equal rows, and a Clear dialog with no substation | Each breaker identified |
+| Trip with no quorum, on the default | "0 MW. None." for 200 MW; the CSV link gets 503 | The amount, or "unknown" |
+| Print an event with a make-up | The feeder lists stay collapsed | All that opened |
+| Trip only a unit | "Entry 0 MW, Actual 0 MW"; a replaced unit shows "Tripped 0" | The generation |
+| Let supplies return during a restoration | 51.77 Hz for 9 s, with no alarm | An alarm |
+| Partition a zone, and read the matrix | "2 are not secured" above four unprotected rows | A summary that agrees with its rows |
+| Restart the controllers after 30 s without a quorum | The login form still says that no majority is heard | It recovers |
+| Double-click Shed | Two dialogs | One |
+| Inhibit while no controller answers | No message | An error |
+| Commit an unchanged form | An empty revision | A refusal |
+| Open `#/event/%` | A script error | "Not found" |
+| Export an event with a make-up | The CSV file and the page put it under different events | The same event |
+
+## Undiagnosed seeds
+
+These broke a promise in `ras-simulate` on release 0.3, commit 28c30d55. Any new message moves a seed's schedule, so replay them on that commit.
+
+| mix | seeds |
+| --- | --- |
+| `broad` | 330179 |
+| `focused` | 330037, 330050, 330114, 330181, 330185, 41001, 41035 |
+| `units` | 41045, 41065, and 32005, in which a detector reported 60.3 MW for a loss of 52.4, 1.1 s after a step of the load |

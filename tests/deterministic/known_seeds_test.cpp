@@ -44,11 +44,7 @@ system = {{controllers = 3, telemetry_per_s = 1000}}
                                                     text));
 }
 
-// These four are not reduced to their steps, so any change of the messages needs new seeds.
-
-TEST(KnownSeed, HeldTripsAfterAStepOfTheLoadOpenOnlyTheirEntry) {
-  EXPECT_KNOWN_BUG(is_shed_bounded(630057, FaultMix::focused, "P8 selected feeder"));
-}
+// These three are not reduced to their steps, so any change of the messages needs new seeds.
 
 TEST(KnownSeed, LossJustBeforeItsDetectorsRestartIsStoredOnce) {
   EXPECT_KNOWN_BUG(is_shed_bounded(630011, FaultMix::focused, "P4 one event"));
@@ -60,6 +56,10 @@ TEST(KnownSeed, UnitsOwnLossInAStormIsNotStoredAsCommanded) {
 
 TEST(KnownSeed, UnitThatOpensDuringAnotherLossStaysWithinItsEntry) {
   EXPECT_KNOWN_BUG(is_shed_bounded(620038, FaultMix::units, "P5 generation excess"));
+}
+
+TEST(KnownSeed, HeldTripsAfterAStepOfTheLoadOpenOnlyTheirEntry) {
+  EXPECT_TRUE(is_shed_bounded(630057, FaultMix::focused, "P8 selected feeder"));
 }
 
 TEST(KnownSeed, SupplyThatTripsAgainJustAfterItsReturnNeedsNoReclose) {

@@ -416,6 +416,23 @@ TEST_F(DetectorTest, LateReportNamesTheTableOfItsSendingFromLevel2) {
   }
 }
 
+// Substations have tripped by the partner's power when this report leaves.
+TEST_F(DetectorTest, LateReportRanksBehindItsPartnersHoweverShortItsHold) {
+  advance_to(11s);
+  TableImage image = make_image(6, make_table(6));
+  image.header.format_level = FormatLevel::level_2;
+  deliver_image(image);
+  settle_table(6);
+  for (const auto& [contingency, time] : {std::pair(0, 12'150ms), std::pair(1, 12'500ms)}) {
+    advance_to(time);
+    const EventRecord late = trip(contingency, 120ms);
+    EXPECT_LT(late.hold, timing::arrival_bound);
+    const EventRecord disputed{late.id, late.detected_at, late.table,
+                               timing::arrival_bound + disputed_report_delay};
+    EXPECT_TRUE(outranks_report(disputed, late)) << contingency;
+  }
+}
+
 TEST_F(DetectorTest, BitmapStatesThatItsReliefIsInDoubt) {
   ArmingTable table = make_table(7);
   table.common.storm = {.assured_count = 1, .budget = 15};

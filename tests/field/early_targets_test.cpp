@@ -5,6 +5,7 @@
 #include "scheme/protocol/lease.hpp"
 #include "tests/field/substation_fixture.hpp"
 #include "tests/support/allocation_counter.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -54,6 +55,29 @@ TEST_F(EarlyTrips, OnlyAFeederThatACandidateOmitsWaitsForTheHold) {
   EXPECT_THAT(take_commands(), ElementsAre("0 table 6 0-1"));
   advance_to(now + 75ms);
   EXPECT_THAT(take_commands(), ElementsAre("2 table 6 0-1"));
+}
+
+TEST_F(EarlyTrips, HeldTargetIsOnTimeDespiteAStallAtTheEndOfItsHold) {
+  const EventRecord event = make_held_event(6);
+  deliver(detector_a, EventNotice{event});
+  advance_to(now + 74ms);
+  EXPECT_THAT(take_commands(), ElementsAre("0 table 6 0-1"));
+  now += 20ms;
+  advance_to(now);
+  report_feeder(2, false);
+  advance_to(now + 10ms);
+  const TripRecord trip = take_confirmed_trips().at(0);
+  ASSERT_EQ(trip.actuator, FeederId{2});
+  EXPECT_KNOWN_BUG(trip.commanded_at <= event.detected_at + timing::trip_deadline);
+}
+
+TEST_F(EarlyTrips, CommandNamesTheVersionThatWins) {
+  deliver(detector_a, EventNotice{make_held_event(6)});
+  const Version commanded_version = node->get_actions().commands.at(0).version;
+  report_feeder(0, false);
+  deliver(detector_b, EventNotice{make_held_event(5, {5, 6}, 70ms)});
+  advance_to(now + 30ms);
+  EXPECT_KNOWN_BUG(take_confirmed_trips().at(0).version == commanded_version);
 }
 
 TEST_F(EarlyTrips, AllocateNothing) {

@@ -229,6 +229,23 @@ TEST_F(SubstationStormTest, OnlyTheFirstThreeEventsThatAreHeardCanExceedTheBudge
   EXPECT_THAT(take_commands(), testing::IsEmpty());
 }
 
+TEST_F(SubstationStormTest, ThirdEventOpensNoReliefThatAFourthInFlightWithholds) {
+  ArmingTable table = make_table(7);
+  table.common.storm = {.assured_count = 3, .budget = 15};
+  table.common.contingencies.assign(3, {.relief = 10});
+  table.zones[0].constraints[2].terms = {{{2}, 1}};
+  advance_to(14'500ms);
+  deliver_image(make_image(7, table));
+  std::vector<EventRecord> events = {make_event(0, 7, 1300ms), make_event(0, 7, 30ms),
+                                     make_event(2, 7, 20ms), make_event(1, 7, 10ms)};
+  events[1].id.sequence = 2;
+  deliver(detector_a, EventNotice{events[3], {events[0], events[1]}});
+  deliver({Role::detector, 2}, EventNotice{events[2]});
+  advance_to(now + 100ms);
+  ASSERT_THAT(list_entry_feeders(table, events), testing::Not(testing::Contains(1)));
+  EXPECT_KNOWN_BUG(std::ranges::count(take_commands(), "1 table 7 1-1") == 0);
+}
+
 TEST_F(SubstationStormTest, OwnTableForAReportWithNoneDoesNotChooseTheVersionAfterAPause) {
   advance_to(11s);
   deliver({Role::detector, 2}, EventNotice{make_event(2, default_version)});

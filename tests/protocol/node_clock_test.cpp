@@ -6,6 +6,7 @@
 #include <random>
 
 #include "scheme/protocol/queue_time.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -81,6 +82,7 @@ TEST(NodeClock, ExactClocksKeepMostOfTheHold) {
   std::ranges::sort(holds);
   EXPECT_EQ(holds[200], timing::arrival_bound);
   EXPECT_GT(holds[10], 73ms);
+  EXPECT_KNOWN_BUG(holds.front() >= timing::get_settings().max_delay);
 }
 
 TEST(NodeClock, DoesNotFollowAWallClockThatOthersRefute) {

@@ -10,6 +10,7 @@
 its timeout starts again, once, since the stall can have delayed the command itself.
 
 **Options and wrong guesses.** Requiring a closed position from after the timeout would delay each real failure until the bay's next message, by up to 5 s.
+The first version gave the test bed's breakers the large buffer too. After a pause they then recorded every queued repeat, for 70 ms, and delayed the others on their core.
 
 **Cost.** One more `epoll_wait` for each timer. After a stall, a jammed breaker is reported 100 ms later.
 

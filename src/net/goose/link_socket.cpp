@@ -19,9 +19,6 @@ namespace {
 /// DSCP 46, expedited forwarding.
 constexpr int type_of_service = 46 << 2;
 constexpr int multicast_hop_limit = 32;
-/// Holds the positions of a large substation during a stall. The kernel charges only what is
-/// queued.
-constexpr int receive_buffer_bytes = 4 << 20;
 
 template <typename Value>
 void set_option(const FileDescriptor& socket, int level, int name, const Value& value,
@@ -40,10 +37,6 @@ FileDescriptor create_socket(int domain, int type, const std::string& descriptio
   FileDescriptor result(check_system_call(socket(domain, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
                                           "station LAN: open " + description));
   set_option(result, SOL_SOCKET, SO_TIMESTAMPNS, 1, "enable receive timestamps");
-  if (setsockopt(result.get(), SOL_SOCKET, SO_RCVBUFFORCE, &receive_buffer_bytes,
-                 sizeof receive_buffer_bytes) != 0) {
-    set_option(result, SOL_SOCKET, SO_RCVBUF, receive_buffer_bytes, "set the receive buffer size");
-  }
   return result;
 }
 

@@ -1,8 +1,11 @@
 #include "net/goose/station_lan.hpp"
 
+#include <sys/socket.h>
+
 #include <algorithm>
 
 #include "base/codec.hpp"
+#include "base/file_descriptor.hpp"
 #include "net/goose/command_publisher.hpp"
 #include "net/goose/goose_parameters.hpp"
 #include "net/goose/port.hpp"
@@ -18,11 +21,22 @@ std::uint32_t derive_state_number(TimePoint now) {
   return static_cast<std::uint32_t>((now - origin) / 100ms);
 }
 
+/// The default buffer would drop positions of a large substation during a stall. The kernel charges
+/// only what is queued, and without CAP_NET_ADMIN caps the size at net.core.rmem_max.
+void enlarge_receive_buffer(int descriptor) {
+  constexpr int size_bytes = 4 << 20;
+  if (setsockopt(descriptor, SOL_SOCKET, SO_RCVBUFFORCE, &size_bytes, sizeof size_bytes) != 0) {
+    check_system_call(setsockopt(descriptor, SOL_SOCKET, SO_RCVBUF, &size_bytes, sizeof size_bytes),
+                      "station LAN: set the receive buffer size");
+  }
+}
+
 }  // namespace
 
 struct StationLan::State {
   State(const StationLanConfig& config, TimePoint now, bool is_restart)
       : port(config.link, drop_counts), last_time(now) {
+    enlarge_receive_buffer(port.get_descriptor());
     std::size_t max_point_count = 0;
     std::size_t max_mapping_count = 0;
     subscribers.reserve(config.subscriptions.size());

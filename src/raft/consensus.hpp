@@ -215,6 +215,8 @@ class Consensus {
 
   /// A follower's time to campaign, or the end of a candidate's first timeout.
   std::optional<Duration> election_deadline_;
+  /// This node's campaigns since it last knew a leader.
+  std::uint32_t failed_campaign_count_ = 0;
   Duration resigned_until_{};
   std::uint8_t campaign_penalty_ = 0;
   /// Since when this node has lacked a majority with working disks, while a peer has had one.

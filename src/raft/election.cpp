@@ -4,6 +4,9 @@
 namespace ras::raft {
 namespace {
 
+/// The backoff grows with each of this many failed campaigns.
+constexpr std::uint32_t max_backoff_count = 3;
+
 /// The node with the highest value campaigns first.
 auto get_fitness(const PeerStatus& status, PeerId peer) {
   return std::tuple(!status.has_disk_fault, status.can_lead, -status.campaign_penalty, status.last,
@@ -64,11 +67,19 @@ Duration Consensus::draw_campaign_delay() {
       ++rank;
     }
   }
-  return rank * get_campaign_spacing() + 1us + draw_duration(RaftParameters::campaign_jitter);
+  // Two nodes that do not hear each other can have the same rank. A voter refuses pre-votes until
+  // its candidate has given up, so both would start again together, and split every vote.
+  const Duration backoff =
+      2 * std::min(failed_campaign_count_, max_backoff_count) * get_campaign_spacing();
+  return rank * get_campaign_spacing() + 1us +
+         draw_duration(RaftParameters::campaign_jitter + backoff);
 }
 
 void Consensus::advance_follower() {
   grant_vote();
+  if (find_leader()) {
+    failed_campaign_count_ = 0;
+  }
   // A voter requests the candidate's log at once, which saves the new leader a round trip.
   subscribe_to(find_supported_peer());
   if (subscription_ || !has_pre_vote_majority()) {
@@ -81,6 +92,7 @@ void Consensus::advance_follower() {
   } else if (now_ >= *election_deadline_) {
     log_.set_vote(get_term() + 1, config_.self);
     role_ = NodeRole::candidate;
+    ++failed_campaign_count_;
     const Duration vote_timeout = 2 * get_campaign_spacing();
     election_deadline_ = now_ + vote_timeout + draw_duration(vote_timeout);
   }
@@ -95,6 +107,7 @@ void Consensus::advance_candidate() {
   });
   if (log_.is_hard_state_durable() && has_durable_votes) {
     role_ = NodeRole::leader;
+    failed_campaign_count_ = 0;
     election_deadline_.reset();
     log_.append_entry(get_term(), {});
     return;

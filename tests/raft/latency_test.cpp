@@ -43,6 +43,18 @@ TEST_P(LatencyTest, CommitsATable) {
   EXPECT_LE(times[50], GetParam().max_median_commit_time);
 }
 
+TEST_P(LatencyTest, ReplacesADeadLeaderIfTheFirstCandidatesCannotHearEachOther) {
+  measure_times("new leader ready with a link down", [](TestCluster& cluster, PeerId leader) {
+    const PeerId first = leader == 0 ? 1 : 0;
+    const PeerId second = leader <= 1 ? 2 : 1;
+    cluster[first].blocked_mask = 1U << second;
+    cluster[second].blocked_mask = 1U << first;
+    cluster.run_for(2s);
+    cluster.kill(leader);
+    return cluster.run_until([&] { return cluster.find_leader().has_value(); }, 5s);
+  });
+}
+
 TEST_P(LatencyTest, ReplacesADeadLeader) {
   const auto times = measure_times("new leader ready", [](TestCluster& cluster, PeerId leader) {
     cluster.kill(leader);

@@ -2,8 +2,10 @@
 
 #include <future>
 #include <latch>
+#include <random>
 
 #include "admin/client/event_stream_parser.hpp"
+#include "grid/grid_file.hpp"
 #include "tests/support/api_fixture.hpp"
 
 namespace ras {
@@ -57,6 +59,22 @@ TEST_F(Api, ControllerWithoutALeaseAcceptsOnlyTheRecoveryUser) {
     EXPECT_THAT(response.get_error_message(), HasSubstr("or the user admin"));
   }
   EXPECT_EQ(fixture.make_admin_client().get("/api/v1/status").status, http_status::ok);
+}
+
+TEST_F(Api, PreviewRefusesAModelThatIsTooLargeToCommit) {
+  GridModel grid = fixture.grid;
+  std::mt19937_64 random(grid.feeders.size());
+  // The names have 3.8 MB that do not compress.
+  for (std::size_t count = 0; count < 20'000; ++count) {
+    Feeder& feeder = grid.feeders.emplace_back(Feeder{.bus = fixture.grid.feeders.front().bus});
+    while (feeder.name.size() < 384) {
+      feeder.name += fmt::format("{:016x}", random());
+    }
+  }
+  const ApiResponse response = fixture.make_admin_client().post(
+      "/api/v1/model/preview", {{"grid", convert_grid_to_json(grid)}});
+  EXPECT_EQ(response.status, http_status::bad_request);
+  EXPECT_THAT(response.get_error_message(), HasSubstr("when compressed"));
 }
 
 TEST_F(Api, StalledStreamBlocksNoOtherClient) {

@@ -100,6 +100,8 @@ GridModel merge_requested_grid(const GridModel& current, const Request& request)
 struct Proposal {
   std::shared_ptr<const GridModel> grid;
   Settings settings;
+  /// From encode_model.
+  Bytes content;
 };
 
 /// The successor of the model in force that the request describes.
@@ -115,6 +117,8 @@ Proposal make_proposal(const GridModel& current, const Request& request) {
                 current,
                 *get_stored_model(history, request.get_integer_member("target_revision")).grid)
           : merge_requested_grid(current, request));
+  // This comes first, since it refuses a model that is too large.
+  Bytes content = encode_model(*grid);
   const Settings converted = convert_settings(current, *grid, history.settings.back()->settings);
   Settings settings =
       apply_settings_change(*grid, converted, request.body.value("settings", Json::object()));
@@ -123,7 +127,7 @@ Proposal make_proposal(const GridModel& current, const Request& request) {
   for (const FeederId feeder : list_feeders_with_lost_history(*request.view, *grid)) {
     mark_unclassified(assets.get_asset(feeder), settings);
   }
-  return {grid, std::move(settings)};
+  return {grid, std::move(settings), std::move(content)};
 }
 
 }  // namespace
@@ -155,7 +159,7 @@ Reply get_model_revision(Context& /*context*/, const Request& request) {
 
 Reply preview_model(Context& context, const Request& request) {
   request.check_members({"grid", "renames", "target_revision", "settings"});
-  const auto [grid, settings] = make_proposal(context.grid, request);
+  const auto [grid, settings, content] = make_proposal(context.grid, request);
   Json document = preview_entries(context, *request.view, grid, settings);
   document["revision"] = context.model->revision;
   document["changes"] = list_model_changes(context.grid, *grid);
@@ -182,7 +186,7 @@ Reply change_model(Context& context, const Request& request) {
     rejection =
         fmt::format("the settings have been changed, and are at revision {}", settings_revision);
   } else if (change.expected_revision == context.model->revision) {
-    const auto [grid, settings] = make_proposal(context.grid, request);
+    const auto [grid, settings, content] = make_proposal(context.grid, request);
     change.summary = summarize_model_changes(list_model_changes(context.grid, *grid));
     if (change.summary.empty()) {
       throw InputError("the model is the same as revision {}", context.model->revision);
@@ -206,7 +210,7 @@ Reply change_model(Context& context, const Request& request) {
         })) {
       throw InputError("a generator with its own governor data needs the upgrade to have finished");
     }
-    change.content = encode_model(*grid);
+    change.content = content;
     change.settings = {settings_revision, settings};
     // A model for which no table can be computed must fail here, and not on every controller.
     const BlockingSection blocking;

@@ -27,13 +27,6 @@ void submit_request(ControllerComponents& components, OperatorRequest request, D
     components.forwarder.add_answer({request.request_id, {CommandStatus::invalid, error.what()}});
     return;
   }
-  // A leader of the previous release would drop such a request, so this controller refuses it.
-  if (auto refusal = find_format_refusal(components.context, request.command);
-      refusal && components.consensus.is_caught_up && components.consensus.leader &&
-      (components.upgrade_status->is_outdated({Role::controller, *components.consensus.leader}) ||
-       components.upgrade_status->is_silent({Role::controller, *components.consensus.leader}))) {
-    request.command = RejectCommand{std::move(*refusal)};
-  }
   auto* const acknowledgement = std::get_if<AcknowledgeAlarm>(&request.command);
   if (acknowledgement && !components.alarm_manager.is_active(acknowledgement->alarm_key)) {
     if (!components.consensus.is_caught_up || !components.consensus.leader) {

@@ -100,6 +100,24 @@ TEST_F(FormatLevels, NodeThatIsDownNeedsTheOperatorAndIsAlarmedIfItReturnsOutdat
   EXPECT_EQ(get_level(), newest_format_level);
 }
 
+TEST_F(FormatLevels, ConfirmedFeedersAreNotSentToALeaderThatWouldIgnoreThem) {
+  start_upgrade();
+  const FeederId feeder = execute(get_follower(), ShedManually{1}).feeders.at(0);
+  is_peer_message_lost = [](const Message& message) {
+    return std::holds_alternative<Heartbeat>(message);
+  };
+  run_for(100ms);
+  send_to_controllers(
+      {Role::controller, get_leader()},
+      Heartbeat{.sent_at = get_now(), .supported_format_level = FormatLevel::level_0});
+  run_with_field(1s);
+  const CommandResult result =
+      execute(get_follower(), ShedManually{model.feeders[feeder].load_mw, {}, {feeder}});
+  EXPECT_EQ(result.status, CommandStatus::refused);
+  EXPECT_THAT(result.message, HasSubstr("release 0.2"));
+  EXPECT_EQ(execute(get_follower(), ShedManually{1}).status, CommandStatus::committed);
+}
+
 TEST_F(FormatLevels, ControllerThatIsStoppedForARollbackKeepsTheLevel) {
   start_upgrade();
   outdated_nodes.clear();

@@ -48,7 +48,7 @@ TEST_F(RequestDecision, LogoutWithoutAQuorumIsCommittedAfterThePartition) {
   run_for(10s);
   nodes[follower].is_cut_from_peers = false;
   run_for(10s);
-  EXPECT_TRUE(get_history().ended_sessions->contains("session"));
+  EXPECT_TRUE(get_history().ended_sessions->contains("session", "engineer"));
   EXPECT_THAT(get_history().actions, IsEmpty());
 }
 
@@ -57,10 +57,10 @@ TEST_F(RequestDecision, LogoutWithoutAQuorumSurvivesARestart) {
   nodes[follower].is_cut_from_peers = true;
   ASSERT_EQ(execute(follower, EndSession{"session"}).status, CommandStatus::unavailable);
   start_controller(follower);
-  EXPECT_TRUE(get_view(follower)->history->ended_sessions->contains("session"));
+  EXPECT_TRUE(get_view(follower)->history->ended_sessions->contains("session", "engineer"));
   nodes[follower].is_cut_from_peers = false;
   run_for(20s);
-  EXPECT_TRUE(get_history().ended_sessions->contains("session"));
+  EXPECT_TRUE(get_history().ended_sessions->contains("session", "engineer"));
 }
 
 TEST_F(RequestDecision, LeaderRefusesACredentialThatWasRevokedDuringAPartition) {
@@ -124,15 +124,27 @@ TEST(LogFormat, BuildThatLacksRefusalsAndLogoutsIgnoresThem) {
   }
 }
 
+TEST_F(RequestDecision, LogoutsOfOneUserEndNoSessionOfAnother) {
+  ReplicatedState state(model, make_default_settings(model), get_test_default_table(), {});
+  state.apply_command(RaiseFormatLevel{FormatLevel::level_2});
+  for (std::size_t index = 0; index < EndedSessions::max_count + 10; ++index) {
+    const std::string id = std::to_string(10'000 + index);
+    state.apply_command(CommitOperatorRequest{{id, {"viewer"}, EndSession{id}}});
+  }
+  const EndedSessions& sessions = *state.get_history().ended_sessions;
+  EXPECT_TRUE(sessions.contains("10000", "viewer"));
+  EXPECT_FALSE(sessions.contains("09999", "operator"));
+}
+
 TEST(EndedSessions, ForgottenSessionStaysEnded) {
   EndedSessions sessions;
   for (std::size_t index = 0; index < EndedSessions::max_count + 10; ++index) {
-    sessions.insert(std::to_string(10'000 + index));
+    sessions.insert(std::to_string(10'000 + index), std::nullopt);
   }
   EXPECT_THAT(sessions.session_ids, SizeIs(EndedSessions::max_count));
-  EXPECT_TRUE(sessions.contains("10000"));
-  EXPECT_FALSE(sessions.contains("20000"));
-  EXPECT_FALSE(sessions.contains(""));
+  EXPECT_TRUE(sessions.contains("10000", "kim"));
+  EXPECT_FALSE(sessions.contains("20000", "kim"));
+  EXPECT_FALSE(sessions.contains("", "kim"));
 }
 
 }  // namespace

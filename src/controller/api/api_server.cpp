@@ -71,7 +71,7 @@ class ApiServer::Dispatcher {
   }
 
   static Principal apply_revocations(Principal principal, const ControllerView& view) {
-    if (view.history->ended_sessions->contains(principal.session_id)) {
+    if (view.history->ended_sessions->contains(principal.session_id, principal.user)) {
       throw HttpError(http_status::unauthorized, "the session has ended");
     }
     const auto role = view.accounts->find_role(principal.credential);
@@ -144,8 +144,8 @@ class ApiServer::Dispatcher {
                       to_string(match.route.role), principal.user, to_string(principal.role));
     }
     if (!is_read(http)) {
-      // A grid model can take seconds to parse, which a manual shed must not wait for.
-      (match.route.path.starts_with("/model") ? read_quota_ : command_quota_).acquire_core();
+      // A grid model can take seconds to parse, which no manual shed or read must wait for.
+      (match.route.path.starts_with("/model") ? model_quota_ : command_quota_).acquire_core();
     }
     Json body = get_body(http);
     std::vector<std::string_view> query_names = match.route.query_names;
@@ -264,6 +264,7 @@ class ApiServer::Dispatcher {
   std::atomic<int> stream_count_ = 0;
   CpuQuota read_quota_{std::max<unsigned>(1, count_usable_cores() / 4)};
   CpuQuota command_quota_{1};
+  CpuQuota model_quota_{1};
   /// Last, so that its threads end before the other members do.
   HttpsServer server_;
 };

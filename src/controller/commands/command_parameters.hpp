@@ -66,6 +66,8 @@ struct CommandParameters {
   static constexpr Duration min_pause = 1s;
   /// A request that is undecided after this time is answered as unavailable.
   static constexpr Duration request_timeout = 5s;
+  /// The leader decides a request only within this time, so that its commit precedes that answer.
+  static constexpr Duration decision_timeout = 4s;
   /// Between two copies of a request to the leader.
   static constexpr Duration request_repeat_interval = 500ms;
 
@@ -83,7 +85,8 @@ struct CommandParameters {
 
   static_assert(close_round_interval < close_order_life);
   static_assert(trip_round_interval < trip_follower_delay);
-  static_assert(request_repeat_interval < request_timeout);
+  static_assert(request_repeat_interval < decision_timeout);
+  static_assert(decision_timeout < request_timeout);
   static_assert(diversity_time_constant < max_pickup_duration);
 };
 

@@ -40,7 +40,7 @@ std::shared_ptr<const EndedSessions> OverrideJournal::get_ended_sessions() const
   auto sessions = std::make_shared<EndedSessions>(*committed);
   for (const OperatorRequest& request : requests_) {
     if (const auto* const logout = std::get_if<EndSession>(&request.command)) {
-      sessions->insert(logout->session_id);
+      sessions->insert(logout->session_id, request.attribution.user);
     }
   }
   return sessions;
@@ -54,7 +54,8 @@ void OverrideJournal::advance() {
   }
   const auto is_recorded = [&](const OperatorRequest& request) {
     const auto* const logout = std::get_if<EndSession>(&request.command);
-    return logout != nullptr ? context_.get_history().ended_sessions->contains(logout->session_id)
+    return logout != nullptr ? context_.get_history().ended_sessions->contains(
+                                   logout->session_id, request.attribution.user)
                              : context_.state.find_result(request.request_id).has_value();
   };
   if (std::erase_if(requests_, is_recorded) > 0) {

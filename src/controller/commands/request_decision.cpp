@@ -118,7 +118,8 @@ CommandResult decide_request(
   if (const auto* const rejection = std::get_if<RejectCommand>(&request.command)) {
     return refuse(rejection->message);
   }
-  if (context.get_history().ended_sessions->contains(request.session_id)) {
+  if (context.get_history().ended_sessions->contains(request.session_id,
+                                                     request.attribution.user)) {
     return refuse("the session has ended");
   }
   if (context.accounts->find_role(request.credential) != request.credential.role) {

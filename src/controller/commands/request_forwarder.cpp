@@ -3,6 +3,7 @@
 #include "controller/commands/command_parameters.hpp"
 #include "controller/commands/request_decision.hpp"
 #include "controller/state/model_history.hpp"
+#include "controller/upgrade/upgrade_coordinator.hpp"
 
 namespace ras {
 namespace {
@@ -11,6 +12,21 @@ constexpr std::size_t max_pending_count = 256;
 
 RequestAnswer make_unavailable(const OperatorRequest& request, std::string message) {
   return {request.request_id, {CommandStatus::unavailable, std::move(message)}};
+}
+
+bool has_taken_effect(const OperatorCommand& command) {
+  return std::holds_alternative<OverrideRecovery>(command) ||
+         std::holds_alternative<EndSession>(command);
+}
+
+/// Whether a late commit is harmless. The first three expire by themselves.
+bool tolerates_late_commit(const OperatorCommand& command) {
+  return std::holds_alternative<ShedManually>(command) ||
+         std::holds_alternative<StartFunctionalTest>(command) ||
+         std::holds_alternative<RestoreFeeders>(command) ||
+         std::holds_alternative<CancelCommand>(command) ||
+         std::holds_alternative<AcknowledgeAlarm>(command) ||
+         std::holds_alternative<RejectCommand>(command) || has_taken_effect(command);
 }
 
 }  // namespace
@@ -24,7 +40,8 @@ TimePoint RequestForwarder::get_earliest_send_time(TimePoint now) const {
 
 std::optional<CommandResult> RequestForwarder::find_result(const OperatorRequest& request) const {
   const auto* const logout = std::get_if<EndSession>(&request.command);
-  if (logout != nullptr && context_.get_history().ended_sessions->contains(logout->session_id)) {
+  if (logout != nullptr && context_.get_history().ended_sessions->contains(
+                               logout->session_id, request.attribution.user)) {
     return CommandResult{};
   }
   return context_.state.find_result(request.request_id);
@@ -100,7 +117,8 @@ void RequestForwarder::advance(TimePoint now) {
     if (leader == context_.index) {
       handle_forwarded_request(submission.request);
     } else {
-      context_.outbox.peer_messages.emplace_back(*leader, submission.request);
+      context_.outbox.peer_messages.emplace_back(*leader,
+                                                 adapt_request(submission.request, *leader));
     }
   }
   if (!context_.consensus.is_ready_leader) {
@@ -108,21 +126,62 @@ void RequestForwarder::advance(TimePoint now) {
     proposed_refusals_.clear();
     proposed_id_.reset();
   }
-  while (!queue_.empty() && (!proposed_id_ || proposal_timeout_.is_due(now))) {
+  // A late copy of a request that has been answered as unavailable must not act.
+  std::erase_if(queue_, [&](const OperatorRequest& request) {
+    return (!has_taken_effect(request.command) &&
+            now > request.attribution.time + CommandParameters::decision_timeout) ||
+           find_result(request);
+  });
+  if (barrier_ && (queue_.empty() || queue_.front().request_id != barrier_->request_id)) {
+    barrier_.reset();
+  }
+  while (!queue_.empty() && (!proposed_id_ || proposal_timeout_.is_due(now)) &&
+         confirm_log_commits(queue_.front())) {
     decide_next_request(now);
   }
+}
+
+OperatorRequest RequestForwarder::adapt_request(OperatorRequest request,
+                                                raft::PeerId leader) const {
+  const NodeId node{Role::controller, leader};
+  if (!context_.consensus.is_caught_up ||
+      !(context_.upgrade->is_outdated(node) || context_.upgrade->is_silent(node))) {
+    return request;
+  }
+  const auto* const shed = std::get_if<ShedManually>(&request.command);
+  if (auto refusal = find_format_refusal(context_, request.command)) {
+    request.command = RejectCommand{std::move(*refusal)};
+  } else if (shed != nullptr && !shed->feeders.empty() &&
+             context_.get_history().format_level == FormatLevel::level_0) {
+    request.command = RejectCommand{
+        "the leader may run release 0.2, which would open other feeders than those in feeders; "
+        "nothing was shed, so shed by load_mw alone, as with `rasctl shed --yes`"};
+  }
+  return request;
+}
+
+bool RequestForwarder::confirm_log_commits(const OperatorRequest& request) {
+  const raft::Status& consensus = context_.consensus;
+  if (!barrier_ && tolerates_late_commit(request.command) && !consensus.lacks_working_disks) {
+    return true;
+  }
+  if (!barrier_) {
+    // No alarm has an empty key, so every release applies this with no effect.
+    context_.outbox.proposals.emplace_back(RemoveAcknowledgement{});
+    barrier_ = {request.request_id};
+    return false;
+  }
+  barrier_->index = barrier_->index.value_or(consensus.last_index);
+  if (consensus.commit_index < *barrier_->index) {
+    return false;
+  }
+  barrier_.reset();
+  return true;
 }
 
 void RequestForwarder::decide_next_request(TimePoint now) {
   OperatorRequest request = std::move(queue_.front());
   queue_.pop_front();
-  // A late copy of a request that has been answered as unavailable must not act much later.
-  const bool has_taken_effect = std::holds_alternative<OverrideRecovery>(request.command) ||
-                                std::holds_alternative<EndSession>(request.command);
-  if ((!has_taken_effect && now > request.attribution.time + CommandParameters::request_timeout) ||
-      find_result(request)) {
-    return;
-  }
   const auto refusal = proposed_refusals_.find(request.request_id);
   CommandResult result = refusal != proposed_refusals_.end()
                              ? refusal->second
@@ -133,7 +192,7 @@ void RequestForwarder::decide_next_request(TimePoint now) {
     }
     resolve_rollback(context_.get_history(), request.command);
     // Until now the time is a lower bound, which after a pause can precede the request.
-    if (!has_taken_effect) {
+    if (!has_taken_effect(request.command)) {
       request.attribution.time = now;
     }
     proposed_id_ = request.request_id;

@@ -14,6 +14,9 @@ namespace ras {
 /// caller then reads its own write. A refusal is a log entry too, and the first entry for a request
 /// ID is its result, whichever copy or leader it comes from. The leader accepts one request at a
 /// time, each on the state that the one before has left.
+///
+/// An entry cannot be withdrawn, and commits whenever the quorum returns. So a command that would
+/// then act is appended only just after another entry, the barrier, has committed.
 class RequestForwarder {
  public:
   using Context = ContextOf<uses::State, uses::Estimator, uses::Telemetry, uses::Consensus,
@@ -46,7 +49,18 @@ class RequestForwarder {
     RateLimit repeats{CommandParameters::request_repeat_interval};
   };
 
+  struct Barrier {
+    std::string request_id;
+    /// Absent until the entry is in the log.
+    std::optional<raft::LogIndex> index;
+  };
+
   std::optional<CommandResult> find_result(const OperatorRequest& request) const;
+  /// A leader of an earlier release gets a rejection in place of a command that it would drop or
+  /// misread.
+  OperatorRequest adapt_request(OperatorRequest request, raft::PeerId leader) const;
+  /// Whether the request may be appended now. If it needs a barrier, this starts or checks it.
+  bool confirm_log_commits(const OperatorRequest& request);
   void decide_next_request(TimePoint now);
 
   Context context_;
@@ -54,6 +68,8 @@ class RequestForwarder {
   std::vector<Submission> submissions_;
   std::vector<RequestAnswer> answers_;
   std::deque<OperatorRequest> queue_;
+  /// For the first request of queue_.
+  std::optional<Barrier> barrier_;
   /// The ID of the request that this leader has proposed and not yet applied.
   std::optional<std::string> proposed_id_;
   /// By request ID, until they are applied. A later copy of such a request is refused too.

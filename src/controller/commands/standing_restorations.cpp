@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "controller/backup_shed/shed_state.hpp"
+#include "controller/commands/command_parameters.hpp"
 #include "controller/state/feeder_set.hpp"
 #include "scheme/protocol/balance_step.hpp"
 
@@ -68,8 +69,13 @@ std::optional<std::string_view> find_stop_reason(
   if (now >= command.get_expiry()) {
     return "the restoration has timed out";
   }
-  // A leader of the previous release sets no count.
+  // A leader of release 0.2 sets no count and no expiry.
   const bool is_count_expected = context.get_history().format_level >= FormatLevel::level_1;
+  // The leader sets the expiry just after the commit. By now the request has been answered.
+  if (is_count_expected && !command.outcome.expires_at &&
+      now >= command.decided_at + CommandParameters::request_timeout) {
+    return "the restoration was not committed in time";
+  }
   if (command.id <=
       context.command_count_at_cold_start.value_or(is_count_expected ? command.id : 0)) {
     return "a restart of all controllers has ended the restoration";

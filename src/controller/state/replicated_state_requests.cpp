@@ -91,7 +91,9 @@ void ReplicatedState::apply(const CommitOperatorRequest& command, StateChanges& 
   }
   if (const auto* const logout = std::get_if<EndSession>(&request.command)) {
     auto sessions = std::make_shared<EndedSessions>(*history_.ended_sessions);
-    sessions->insert(logout->session_id);
+    sessions->insert(logout->session_id, history_.format_level >= FormatLevel::level_2
+                                             ? std::optional(request.attribution.user)
+                                             : std::nullopt);
     history_.ended_sessions = std::move(sessions);
     changes.answer = {request.request_id, command.result};
     return;

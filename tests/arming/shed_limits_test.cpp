@@ -62,6 +62,42 @@ TEST_F(ShedLimitsTest, NoSetOrStormExceedsTheFrequencyLimitWhateverTheGain) {
   }
 }
 
+TEST_F(ShedLimitsTest, TableThatRunsOutOfWorkLeavesItsTriplesToTheStormBudget) {
+  for (Branch& branch : model.branches) {
+    branch.emergency_rating_mw *= 0.88;
+  }
+  settings.gain_scale = 1.3;
+  const ComputedTable complete = compute();
+  ASSERT_EQ(complete.table.common.storm.assured_count, 3);
+  for (const std::uint64_t work_count : {0, 2000}) {
+    const ComputedTable computed = compute({.max_excess_work_count = work_count});
+    EXPECT_EQ(computed.table.common.storm.assured_count, 2);
+    EXPECT_EQ(computed.details.max_verified_size, 2);
+    EXPECT_EQ(compute({.thread_count = 3, .max_excess_work_count = work_count}).table,
+              computed.table);
+    for (const Contingencies& ids : list_all_cases()) {
+      ASSERT_LE(compute_peak_hz(computed, ids), 51.5) << testing::PrintToString(ids);
+      if (ids.size() == 1 && get_assurance(complete.details, ids) == Assurance::verified) {
+        EXPECT_EQ(get_assurance(computed.details, ids), Assurance::verified) << ids.front();
+      }
+    }
+  }
+}
+
+TEST_F(ShedLimitsTest, CapsHoldForTriplesAfterTheWorkHasRunOut) {
+  const ComputedTable uncapped = compute();
+  for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
+    settings.contingency_caps_mw[id] = get_entry_mw(uncapped, {id}) + 1;
+  }
+  const ComputedTable computed = compute({.max_excess_work_count = 0});
+  for (const Contingencies& ids : list_all_cases()) {
+    double cap_mw = 0.01;
+    std::ranges::for_each(ids,
+                          [&](ContingencyId id) { cap_mw += settings.contingency_caps_mw[id]; });
+    ASSERT_LE(get_entry_mw(computed, ids), cap_mw) << testing::PrintToString(ids);
+  }
+}
+
 TEST_F(ShedLimitsTest, OnlyTheLargestMemberOfAnExcessiveTripleIsTrimmed) {
   const ContingencyId line = find_largest_line(compute());
   scale_twin_rating(line, 0.8);

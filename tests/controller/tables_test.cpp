@@ -257,6 +257,32 @@ TEST_F(Tables, LeaderWhoseComputationStallsYieldsBeforeItsTableExpires) {
   EXPECT_LT(get_now(), last.snapshot_time + timing::table_life);
 }
 
+TEST_F(Tables, CalculationThatIsSlowEverywhereChangesTheLeaderOnlyOnce) {
+  run_until_armed();
+  // Each controller leads once, and so has the time of an ordinary table.
+  for (std::set<std::uint32_t> leaders; leaders.insert(get_leader()), leaders.size() < 3;) {
+    const std::uint32_t leader = get_leader();
+    for (std::uint32_t index = 0; index < controller_count; ++index) {
+      nodes[index].telemetry_queue_delay = leaders.contains(index) ? 5s : 0s;
+    }
+    run_until([&] { return !leaders.contains(get_leader()); }, 30s);
+    ASSERT_NE(get_leader(), leader);
+    run_for(5s);
+  }
+  std::ranges::for_each(nodes, [](Node& node) { node.telemetry_queue_delay = 0s; });
+  run_for(10s);
+  const std::uint32_t first_leader = get_leader();
+  nodes[first_leader].is_starved = true;
+  run_until([&] {
+    return nodes[first_leader].controller->get_consensus_status().role != raft::NodeRole::leader;
+  });
+  std::ranges::for_each(nodes, [](Node& node) { node.is_starved = true; });
+  run_for(1s);
+  const raft::Term term = get_view(get_leader())->status.consensus.term;
+  run_for(6s);
+  EXPECT_EQ(get_view(get_leader())->status.consensus.term, term);
+}
+
 TEST_F(Tables, SubstationsDegradedByAnOutageOfTheControllersAreArmedAgain) {
   const Heartbeat degraded{.alarm_mask = 1U << static_cast<unsigned>(FieldAlarm::degraded)};
   const auto send_degraded = [&] {

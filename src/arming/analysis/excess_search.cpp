@@ -1,156 +1,144 @@
 // A branch and bound. The bound of shed_bounds.hpp is at most a sum with one share for each member,
-// so members are taken in descending order of share until the sum is within the limit. The sets
-// that remain get the bound itself, and then their exact entry.
+// so members are taken in descending order of share until the sum is within the limit.
+//
+// Threads check a batch of sets while the table is unchanged, and one then reduces those that they
+// have found. The batches depend only on the table, so neither the result nor the counted work
+// depends on the threads.
 
 #include "arming/analysis/excess_search.hpp"
 
 #include <ranges>
 
-#include "arming/analysis/shed_bounds.hpp"
+#include "arming/analysis/excess_bound.hpp"
 #include "base/parallel_for.hpp"
 #include "base/sort_unique.hpp"
-#include "scheme/table/unit_rule.hpp"
 
 namespace ras {
 namespace {
 
-constexpr double tolerance_mw = 1e-3;
-
 /// After this many reductions of one set, each asks for twice as much.
 constexpr int max_exact_round_count = 100;
-constexpr std::size_t excess_pairs_per_task = 64;
+constexpr std::size_t excess_sets_per_batch = 16384;
+constexpr std::size_t excess_sets_per_task = 512;
+/// A reduction plans an entry again, which takes about as long as checking this many sets.
+constexpr std::uint64_t reduction_work_count = 500;
 
-/// One pass over all sets.
+ExcessProof::Single copy_single(const DraftTable& table, ContingencyId id) {
+  ExcessProof::Single single{table.get_common().contingencies[id],
+                             table.get_singles()[id].shed.members};
+  // Those pairs count as amended.
+  single.rule.pair_units.clear();
+  return single;
+}
+
+bool is_same_single(const ExcessProof::Single& first, const ExcessProof::Single& second) {
+  return first.rule == second.rule && first.members.list_ranks() == second.members.list_ranks();
+}
+
+/// One pass over the sets that the proof lacks.
 class ExcessSearch {
  public:
+  /// With an empty reduce_entry, the first excessive set of each size ends the search of that size.
   ExcessSearch(const DraftTable& table, const ShedLimits& limits, std::size_t thread_count,
-               const ReduceEntry& reduce_entry)
+               const ReduceEntry& reduce_entry, ExcessProof& proof)
       : table_(table),
         limits_(limits),
         thread_count_(thread_count),
         reduce_entry_(reduce_entry),
+        proof_(proof),
+        bound_(table, limits, thread_count),
         entry_(table.make_case_entry()),
-        members_(table.get_singles().size()) {
-    for (ContingencyId id = 0; id < members_.size(); ++id) {
-      if (table.can_have_terms({id})) {
-        armed_.push_back(id);
-        update_member(id);
-      }
+        is_unproved_(table.get_singles().size()) {
+    proof.singles.resize(is_unproved_.size());
+    for (const ContingencyId id : bound_.get_armed_ids()) {
+      ExcessProof::Single single = copy_single(table, id);
+      is_unproved_[id] = !proof.singles[id] || !is_same_single(*proof.singles[id], single);
+      proof.singles[id] = std::move(single);
     }
-    compute_pair_charges();
   }
 
   /// Returns whether the table has changed.
   bool run() {
     search_limit(0, limits_.caps_mw);
+    is_work_counted_ = true;
     std::vector<double> allowances_mw = limits_.allowances_mw;
-    for (const ContingencyId id : armed_) {
+    for (const ContingencyId id : bound_.get_armed_ids()) {
       allowances_mw[id] += limits_.compute_unit_allowance_mw({id});
     }
     search_limit(limits_.surplus_mw, allowances_mw);
     search_cuts();
+    for (const std::vector<ContingencySet>& sets : remaining_) {
+      for (const ContingencyId id : sets | std::views::join) {
+        proof_.singles[id].reset();
+      }
+      if (sets.size() >= max_remaining_count) {
+        std::ranges::fill(proof_.singles, std::nullopt);
+      }
+    }
     return has_changed_;
   }
 
   std::vector<ContingencySet> list_remaining_sets() const { return merge_unique(remaining_); }
 
  private:
-  struct Member {
-    double loss_mw = 0;
-    double reserve_mw = 0;
-    double depth_mw = 0;
-    double relief_mw = 0;
-    bool can_repeat = false;
-  };
+  /// The most that a contingency adds to a load, less its allowance.
+  using Share = std::pair<double, ContingencyId>;
 
-  void update_member(ContingencyId id) {
-    const ShedOrder& order = table_.get_order();
-    const ContingencyRule& rule = table_.get_common().contingencies[id];
-    const SingleBound bound = bound_single(order, table_.get_singles()[id].shed.members, rule.loss);
-    const std::uint64_t loss = rule.loss + sum_unit_losses(table_.get_common(), rule);
-    members_[id] = {order.unit_mw * double(loss), order.unit_mw * double(sum_reserves(rule)),
-                    order.unit_mw * bound.depth, bound.relief_mw,
-                    rule.loss > 0 && rule.loss == rule.supply};
+  bool is_searched(std::size_t size) const {
+    return (size <= proof_.max_size || !is_work_counted_) &&
+           remaining_[size].size() < (reduce_entry_ ? max_remaining_count : 1);
   }
 
-  void compute_pair_charges() {
-    const auto count = table_.get_constraints().empty() && limits_.unit_trips == nullptr
-                           ? 0
-                           : std::ssize(members_);
-    pair_charges_mw_.setZero(count, count);
-    const auto all_charges_mw = compute_term_charges_mw(table_, thread_count_);
-    for (std::size_t id = 0; id < all_charges_mw.size(); ++id) {
-      const DraftConstraint& constraint = table_.get_constraints()[id];
-      const std::vector<double>& charges_mw = all_charges_mw[id];
-      for (std::size_t index = 0; index < charges_mw.size(); ++index) {
-        if (const ContingencySet& set = constraint.terms[index].term.contingencies;
-            set.size() == 2) {
-          pair_charges_mw_(set[1], set[0]) += float(charges_mw[index]);
-          pair_charges_mw_(set[0], set[1]) = pair_charges_mw_(set[1], set[0]);
-          amended_pairs_.push_back(set);
-        }
-      }
+  /// Returns false if the work has run out.
+  bool consume_work(std::size_t size, std::uint64_t work_count) {
+    if (size == ContingencySet::max_size && is_work_counted_) {
+      proof_.max_size = work_count > proof_.remaining_work_count ? size - 1 : proof_.max_size;
+      proof_.remaining_work_count -= std::min(work_count, proof_.remaining_work_count);
     }
-    std::ranges::for_each(armed_, [&](ContingencyId id) { charge_pair_units(id); });
-    sort_unique(amended_pairs_);
-  }
-
-  /// The balance sheds at most their loss. They raise the limit of the surplus, but no cap.
-  void charge_pair_units(ContingencyId first) {
-    for (const auto& [second, units] : table_.get_common().contingencies[first].pair_units) {
-      const bool is_capped = std::isfinite(limits_.caps_mw[first] + limits_.caps_mw[second]);
-      pair_charges_mw_(second, first) +=
-          float(table_.get_order().unit_mw * double(sum_unit_losses(table_.get_common(), units)) -
-                (is_capped ? 0 : limits_.compute_allowance_mw(units)));
-      pair_charges_mw_(first, second) = pair_charges_mw_(second, first);
-      amended_pairs_.push_back({first, second});
-    }
+    return is_searched(size);
   }
 
   /// The limit of a set is base_mw plus its members' allowances.
   void search_limit(double base_mw, const std::vector<double>& allowances_mw) {
     shares_.clear();
-    for (const ContingencyId id : armed_) {
-      const Member& member = members_[id];
-      shares_.emplace_back(
-          member.loss_mw + member.reserve_mw + member.relief_mw - allowances_mw[id], id);
-    }
-    std::vector<double> shares_mw(members_.size());
-    for (const auto& [share_mw, id] : shares_) {
-      shares_mw[id] = share_mw;
+    shares_mw_.resize(is_unproved_.size());
+    for (const ContingencyId id : bound_.get_armed_ids()) {
+      shares_mw_[id] = bound_.get_member(id).get_share_mw() - allowances_mw[id];
+      shares_.emplace_back(shares_mw_[id], id);
     }
     std::ranges::sort(shares_, std::greater{});
+    unproved_shares_ = shares_;
+    std::erase_if(unproved_shares_,
+                  [&](const Share& share) { return !is_unproved_[share.second]; });
     const double slack_mw = base_mw - table_.get_order().max_overshoot_mw;
-    for (std::size_t size = 1; size < ContingencySet::max_size; ++size) {
-      extend_set({}, size, 0, shares_.size(), slack_mw);
+    for (std::size_t size = 1; size <= ContingencySet::max_size; ++size) {
+      extend_set({}, size, {HUGE_VAL, 0}, slack_mw, false);
+      check_batch();
     }
-    search_triples(slack_mw);
-    std::vector<std::vector<ContingencySet>> excessive(
-        amended_pairs_.size() / excess_pairs_per_task + 1);
-    run_parallel_chunks(
-        amended_pairs_.size(), excess_pairs_per_task, thread_count_,
-        [&, entry = entry_](std::size_t begin, std::size_t size) mutable {
-          for (const ContingencySet& pair : std::span(amended_pairs_).subspan(begin, size)) {
-            list_excessive_supersets(pair, slack_mw - shares_mw[pair[0]] - shares_mw[pair[1]],
-                                     entry, excessive[begin / excess_pairs_per_task]);
-          }
-        });
-    for (const ContingencySet& set : excessive | std::views::join) {
-      if (remaining_[set.size()].size() < max_remaining_count) {
-        check_set(set);
+    for (const ContingencySet& pair : bound_.get_amended_pairs()) {
+      if (bound_.get_charge_mw(pair[1], pair[0]) > subtract_shares(slack_mw, pair)) {
+        add_set(pair);
       }
     }
+    check_batch();
+    for (const ContingencySet& pair : bound_.get_amended_pairs()) {
+      add_supersets(pair, subtract_shares(slack_mw, pair));
+    }
+    check_batch();
+  }
+
+  double subtract_shares(double slack_mw, const ContingencySet& pair) const {
+    return slack_mw - shares_mw_[pair[0]] - shares_mw_[pair[1]];
   }
 
   /// A triple is found from its pair with the largest charge. slack_mw is what the shares of the
   /// pair leave.
-  void list_excessive_supersets(const ContingencySet& pair, double slack_mw, CaseEntry& entry,
-                                std::vector<ContingencySet>& sets) const {
-    const double charge_mw = pair_charges_mw_(pair[1], pair[0]);
-    if (charge_mw > slack_mw && compute_excess_mw(pair, entry) > 0) {
-      sets.push_back(pair);
+  void add_supersets(const ContingencySet& pair, double slack_mw) {
+    if (!is_searched(ContingencySet::max_size)) {
+      return;
     }
-    if (members_[pair[0]].depth_mw == 0 && members_[pair[1]].depth_mw == 0) {
+    const double charge_mw = bound_.get_charge_mw(pair[1], pair[0]);
+    if (bound_.get_member(pair[0]).depth_mw == 0 && bound_.get_member(pair[1]).depth_mw == 0) {
       // Both shares count the feeders that the two entries have in common.
       slack_mw += table_.get_order().compute_shared_load_mw(
           table_.get_singles()[pair[0]].shed.members, table_.get_singles()[pair[1]].shed.members);
@@ -159,16 +147,13 @@ class ExcessSearch {
       if (share_mw + 3 * charge_mw <= slack_mw) {
         return;
       }
-      const double first_mw = pair_charges_mw_(id, pair[0]);
-      const double second_mw = pair_charges_mw_(id, pair[1]);
+      const double first_mw = bound_.get_charge_mw(id, pair[0]);
+      const double second_mw = bound_.get_charge_mw(id, pair[1]);
       const bool is_repeat = id == pair[0] || id == pair[1];
       if (std::max(first_mw, second_mw) <= charge_mw &&
           share_mw + charge_mw + first_mw + second_mw > slack_mw &&
-          (!is_repeat || members_[id].can_repeat)) {
-        if (const ContingencySet triple = {pair[0], pair[1], id};
-            compute_excess_mw(triple, entry) > 0) {
-          sets.push_back(triple);
-        }
+          (!is_repeat || bound_.get_member(id).can_repeat)) {
+        add_set({pair[0], pair[1], id});
       }
     }
   }
@@ -176,142 +161,77 @@ class ExcessSearch {
   /// The shares do not have the import of a cut, so its supersets have a smaller slack. shares_
   /// must be those for the surplus.
   void search_cuts() {
-    std::vector<double> shares_mw(members_.size());
-    for (const auto& [share_mw, id] : shares_) {
-      shares_mw[id] = share_mw;
-    }
-    const double max_charge_mw = amended_pairs_.empty() ? 0 : pair_charges_mw_.maxCoeff();
     const double slack_mw = (1 - ShedLimits::max_cut_share) * limits_.surplus_mw -
-                            table_.get_order().max_overshoot_mw - 3 * max_charge_mw;
-    for (const std::vector<LoadCut>& cuts : limits_.cuts) {
-      for (const LoadCut& cut : cuts) {
-        check_set(cut.lines);
-        if (cut.lines.size() < ContingencySet::max_size) {
-          extend_set(cut.lines, 1, 0, shares_.size(),
-                     slack_mw - shares_mw[cut.lines[0]] - shares_mw[cut.lines[1]]);
-        }
+                            table_.get_order().max_overshoot_mw - 3 * bound_.find_max_charge_mw();
+    for (const LoadCut& cut : limits_.cuts | std::views::join) {
+      check_set(cut.lines);
+      if (cut.lines.size() < ContingencySet::max_size) {
+        extend_set(cut.lines, 1, {HUGE_VAL, 0}, subtract_shares(slack_mw, cut.lines), true);
       }
     }
+    check_batch();
   }
 
-  /// Visits the sets with count more members that can exceed slack_mw, until visit returns false.
-  /// The first of them is one of shares_[begin] to shares_[end - 1], and the others come after it.
-  bool visit_sets(const ContingencySet& prefix, std::size_t count, std::size_t begin,
-                  std::size_t end, double slack_mw, const auto& visit) const {
-    for (std::size_t index = begin; index<end&& double(count) * shares_[index].first> slack_mw;
-         ++index) {
-      const auto [share_mw, id] = shares_[index];
-      if (!members_[id].can_repeat && std::ranges::find(prefix, id) != prefix.end()) {
+  /// Adds the unproved sets with count more members that can exceed slack_mw. None of those members
+  /// has a share above max_share.
+  void extend_set(const ContingencySet& prefix, std::size_t count, const Share& max_share,
+                  double slack_mw, bool is_prefix_unproved) {
+    const std::vector<Share>& shares = count > 1 || is_prefix_unproved ? shares_ : unproved_shares_;
+    for (auto share = std::ranges::lower_bound(shares, max_share, std::greater{});
+         share != shares.end() && double(count) * share->first > slack_mw &&
+         is_searched(prefix.size() + count);
+         ++share) {
+      const auto [share_mw, id] = *share;
+      if (!bound_.get_member(id).can_repeat && std::ranges::find(prefix, id) != prefix.end()) {
         continue;
       }
       ContingencySet extended = prefix;
       extended.insert(id);
-      if (count == 1 ? !visit(extended)
-                     : !visit_sets(extended, count - 1, index, shares_.size(), slack_mw - share_mw,
-                                   visit)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  /// Checks the sets of visit_sets.
-  void extend_set(const ContingencySet& prefix, std::size_t count, std::size_t begin,
-                  std::size_t end, double slack_mw) {
-    visit_sets(prefix, count, begin, end, slack_mw, [&](const ContingencySet& set) {
-      const bool has_room = remaining_[set.size()].size() < max_remaining_count;
-      if (has_room) {
-        check_set(set);
-      }
-      return has_room;
-    });
-  }
-
-  /// Nearly all are within their limit, which threads can find out while the table is unchanged.
-  void search_triples(double slack_mw) {
-    std::vector<std::uint8_t> is_cleared(shares_.size());
-    if (thread_count_ > 1 && !can_have_new_excess()) {
-      run_parallel_for(shares_.size(), thread_count_,
-                       [&, entry = entry_](std::size_t index) mutable {
-                         const auto is_within_limit = [&](const ContingencySet& set) {
-                           return compute_excess_mw(set, entry) <= 0;
-                         };
-                         is_cleared[index] = visit_sets({}, ContingencySet::max_size, index,
-                                                        index + 1, slack_mw, is_within_limit)
-                                                 ? 1
-                                                 : 0;
-                       });
-    }
-    for (std::size_t index = 0; index < shares_.size(); ++index) {
-      if (is_cleared[index] == 0 || can_have_new_excess()) {
-        extend_set({}, ContingencySet::max_size, index, index + 1, slack_mw);
+      if (count == 1) {
+        add_set(extended);
+      } else {
+        extend_set(extended, count - 1, *share, slack_mw - share_mw,
+                   is_prefix_unproved || is_unproved_[id]);
       }
     }
   }
 
-  /// The removal of a term makes no entry larger. But a reduced single can have other feeders, and
-  /// the removal of a pair's units lowers the limits of its triples.
-  bool can_have_new_excess() const {
-    return has_changed_ && (amended_pairs_.empty() || !table_.get_common().units.empty());
+  void add_set(const ContingencySet& set) {
+    if (consume_work(set.size(), 1)) {
+      batch_.push_back(set);
+    }
+    if (batch_.size() == excess_sets_per_batch) {
+      check_batch();
+    }
   }
 
-  double bound_load_mw(const ContingencySet& set) const {
-    const ShedOrder& order = table_.get_order();
-    Member total{.loss_mw = -order.unit_mw * table_.get_common().balance_headroom};
-    for (const ContingencyId* id = set.begin(); id != set.end(); ++id) {
-      const Member& member = members_[*id];
-      total.loss_mw += member.loss_mw + order.unit_mw * double(table_.get_max_pair_loss(*id));
-      total.reserve_mw += member.reserve_mw;
-      total.depth_mw = std::max(total.depth_mw, member.depth_mw);
-      total.relief_mw += member.relief_mw;
-      for (const auto* other = set.begin(); other != id && !amended_pairs_.empty(); ++other) {
-        total.relief_mw += pair_charges_mw_(*id, *other);
+  void check_batch() {
+    std::vector<std::uint8_t> is_excessive(batch_.size());
+    run_parallel_chunks(batch_.size(), excess_sets_per_task, thread_count_,
+                        [&, entry = entry_](std::size_t begin, std::size_t size) mutable {
+                          for (std::size_t index = begin; index < begin + size; ++index) {
+                            is_excessive[index] =
+                                bound_.compute_excess_mw(batch_[index], entry) > 0 ? 1 : 0;
+                          }
+                        });
+    for (std::size_t index = 0; index < batch_.size(); ++index) {
+      if (is_excessive[index] != 0) {
+        check_set(batch_[index]);
       }
     }
-    const double depth_mw =
-        std::max(total.depth_mw, total.loss_mw > 0 ? total.loss_mw + total.reserve_mw : 0);
-    return total.relief_mw + (depth_mw > 0 ? depth_mw + order.max_overshoot_mw : 0);
-  }
-
-  /// Load that is shed in a split-off area does not raise the frequency, but it counts
-  /// towards the caps.
-  double compute_excess_mw(const ContingencySet& set, CaseEntry& entry) const {
-    // A reduction can change the set's units, and with them its limit.
-    const double limit_mw = limits_.compute_max_shed_mw(set) + tolerance_mw;
-    if (bound_load_mw(set) <= limit_mw) {
-      return 0;
-    }
-    const ShedOrder& order = table_.get_order();
-    table_.compute_members(set, entry);
-    RankSet& members = entry.shed.members;
-    double load_mw = order.compute_load_mw(members);
-    double cap_excess_mw = load_mw - tolerance_mw;
-    for (const ContingencyId id : set) {
-      cap_excess_mw -= limits_.caps_mw[id];
-      for (const LoadCut& cut : limits_.cuts[id]) {
-        if (!cut.lines.is_subset_of({set.begin(), set.end()})) {
-          continue;
-        }
-        for (const Rank rank : members.list_ranks()) {
-          if (cut.is_inside[order.feeders[rank].bus]) {
-            members.erase(rank);
-            load_mw -= order.feeders[rank].load_mw;
-          }
-        }
-      }
-    }
-    return std::max(cap_excess_mw, load_mw - limit_mw);
+    batch_.clear();
   }
 
   void check_set(const ContingencySet& set) {
-    for (int round = 0;; ++round) {
-      const double excess_mw = compute_excess_mw(set, entry_);
+    for (int round = 0; consume_work(set.size(), round == 0 ? 1 : reduction_work_count); ++round) {
+      const double excess_mw = bound_.compute_excess_mw(set, entry_);
       if (excess_mw <= 0) {
         return;
       }
       // A loss far above the sheddable load changes no entry until most of it has been trimmed.
       const int doubling_count = std::max(0, round - max_exact_round_count);
-      if (!reduce_entry_(set, std::ldexp(excess_mw + tolerance_mw, doubling_count))) {
+      if (!reduce_entry_ ||
+          !reduce_entry_(set, std::ldexp(excess_mw + ExcessBound::tolerance_mw, doubling_count))) {
         remaining_[set.size()].push_back(set);
         return;
       }
@@ -320,21 +240,32 @@ class ExcessSearch {
     }
   }
 
+  /// A single that has changed stays unproved even if a later change restores it.
+  void update_member(ContingencyId id) {
+    bound_.update_member(id);
+    if (proof_.singles[id] && !is_same_single(*proof_.singles[id], copy_single(table_, id))) {
+      proof_.singles[id].reset();
+    }
+  }
+
   const DraftTable& table_;
   const ShedLimits& limits_;
   std::size_t thread_count_;
   const ReduceEntry& reduce_entry_;
+  ExcessProof& proof_;
+  ExcessBound bound_;
   CaseEntry entry_;
-  /// By contingency.
-  std::vector<Member> members_;
-  std::vector<ContingencyId> armed_;
-  /// In descending order: the most that a contingency adds to a load, less its allowance.
-  std::vector<std::pair<double, ContingencyId>> shares_;
-  std::vector<ContingencySet> amended_pairs_;
-  /// Symmetric.
-  Eigen::ArrayXXf pair_charges_mw_;
+  /// By contingency, at the start of the pass.
+  std::vector<bool> is_unproved_;
+  std::vector<double> shares_mw_;
+  /// Both are in descending order.
+  std::vector<Share> shares_;
+  std::vector<Share> unproved_shares_;
+  std::vector<ContingencySet> batch_;
   /// By size.
   std::vector<std::vector<ContingencySet>> remaining_{ContingencySet::max_size + 1};
+  /// False during the search of the caps, which nothing else would enforce.
+  bool is_work_counted_ = false;
   bool has_changed_ = false;
 };
 
@@ -343,22 +274,30 @@ class ExcessSearch {
 std::vector<ContingencySet> reduce_excessive_entries(const DraftTable& table,
                                                      const ShedLimits& limits,
                                                      std::size_t thread_count,
-                                                     const ReduceEntry& reduce_entry) {
+                                                     const ReduceEntry& reduce_entry,
+                                                     ExcessProof& proof) {
   // A reduced single can have other feeders, so only a pass with no change is a proof.
   while (true) {
-    if (ExcessSearch search(table, limits, thread_count, reduce_entry); !search.run()) {
+    if (ExcessSearch search(table, limits, thread_count, reduce_entry, proof); !search.run()) {
       return search.list_remaining_sets();
     }
   }
 }
 
-std::vector<ContingencySet> reduce_excessive_terms(const DraftTable& table,
-                                                   const ShedLimits& limits,
-                                                   std::size_t thread_count,
-                                                   const ReduceEntry& reduce_entry) {
-  ExcessSearch search(table, limits, thread_count, reduce_entry);
+void reduce_excessive_terms(const DraftTable& table, const ShedLimits& limits,
+                            std::size_t thread_count, const ReduceEntry& reduce_entry,
+                            ExcessProof& proof) {
+  ExcessSearch(table, limits, thread_count, reduce_entry, proof).run();
+}
+
+std::uint32_t find_max_proved_size(const DraftTable& table, const ShedLimits& limits,
+                                   std::size_t thread_count, const ExcessProof& proof) {
+  ExcessProof own_proof{proof.remaining_work_count, proof.max_size};
+  const ReduceEntry no_reduction;
+  ExcessSearch search(table, limits, thread_count, no_reduction, own_proof);
   search.run();
-  return search.list_remaining_sets();
+  const std::vector<ContingencySet> excessive = search.list_remaining_sets();
+  return excessive.empty() ? own_proof.max_size : excessive.front().size() - 1;
 }
 
 }  // namespace ras

@@ -130,28 +130,30 @@ class TableCalculation {
     const KeptSingles kept = follow_kept_plan(details);
     SinglePlanner planner = plan_singles(draft, kept);
     if (unit_trips_) {
-      planner.arm_units(candidates_, options_.thread_count);
+      planner.arm_units(candidates_, options_.thread_count, options_.max_excess_work_count);
     }
     if (options_.next_plan != nullptr) {
       *options_.next_plan = start_plan(details, settings_);
     }
-    planner.trim_singles(options_.next_plan, options_.thread_count);
+    ExcessProof proof{options_.max_excess_work_count};
+    planner.trim_singles(options_.next_plan, options_.thread_count, proof);
     std::optional<PairUnitPlanner> pair_units;
     if (unit_trips_) {
       pair_units.emplace(draft, *unit_trips_, limits_, balance_);
     }
     VerificationSummary summary = secure_table(model_, draft, limits_, options_, kept,
                                                balance_.list_insecure_cases(order.available_mw),
-                                               pair_units ? &*pair_units : nullptr);
+                                               pair_units ? &*pair_units : nullptr, proof);
 
     export_table(draft, options_.thread_count, computed);
     const double safe_surplus_mw = compute_safe_surplus_mw(model_, snapshot_);
-    add_storm_budget(draft, limits_, safe_surplus_mw, options_.thread_count, computed.table.common);
+    add_storm_budget(draft, limits_, safe_surplus_mw, proof, options_.thread_count,
+                     computed.table.common);
     ShedLimits present_limits = limits_;
     present_limits.surplus_mw = safe_surplus_mw;
     if (options_.format_level >= FormatLevel::level_2 && options_.includes_combinations) {
       computed.table.common.storm.margins =
-          compute_surplus_margins(draft, present_limits, options_.thread_count);
+          compute_surplus_margins(draft, present_limits, proof, options_.thread_count);
     }
     if (options_.uses_level_1_rule()) {
       add_signed_balance(model_, settings_, order, balance_, limits_, computed.table.common);

@@ -91,14 +91,14 @@ class CombinationSearch {
     std::ranges::sort(surpluses_mw_, std::greater{});
   }
 
-  void run() {
+  void run(ExcessProof& proof) {
     std::vector<ContingencySet> pairs = list_dependent_pairs();
     secure_pairs(pairs);
     sort_pairs(pairs);
     if (pair_units_ != nullptr) {
       pair_units_->arm_pairs(summary_.insecure_cases, options_, kept_);
     }
-    reduce_pair_terms();
+    reduce_pair_terms(proof);
     if (options_.next_plan != nullptr) {
       store_pairs(*options_.next_plan);
     }
@@ -155,17 +155,19 @@ class CombinationSearch {
 
   bool can_optimize() const { return optimization_count_ < get_budget(max_optimization_count); }
 
-  void reduce_pair_terms() {
+  void reduce_pair_terms(ExcessProof& proof) {
     // Units raise the limits of their pair's triples, so a pass that removes any is no proof.
     for (bool has_removed_units = true; std::exchange(has_removed_units, false);) {
-      reduce_excessive_terms(table_, limits_, thread_count_,
-                             [&](const ContingencySet& set, double) {
-                               if (pair_units_ != nullptr && pair_units_->remove_units(set)) {
-                                 has_removed_units = true;
-                                 return true;
-                               }
-                               return remove_largest_amendment(set);
-                             });
+      reduce_excessive_terms(
+          table_, limits_, thread_count_,
+          [&](const ContingencySet& set, double) {
+            if (pair_units_ != nullptr && pair_units_->remove_units(set)) {
+              has_removed_units = true;
+              return true;
+            }
+            return remove_largest_amendment(set);
+          },
+          proof);
     }
   }
 
@@ -580,7 +582,7 @@ VerificationSummary secure_table(const GridModel& model, DraftTable& table,
                                  const ShedLimits& limits, const ComputeOptions& options,
                                  const KeptSingles& kept,
                                  const std::vector<ContingencySet>& unbalanced_cases,
-                                 PairUnitPlanner* pair_units) {
+                                 PairUnitPlanner* pair_units, ExcessProof& proof) {
   // A set is alarmed already if a member is insecure, or needs a shed and is not armed.
   VerificationSummary summary;
   VerificationResults results;
@@ -603,7 +605,7 @@ VerificationSummary secure_table(const GridModel& model, DraftTable& table,
     summary.max_verified_size = ContingencySet::max_size;
     if (participants.size() > 1) {
       CombinationSearch(model, table, limits, participants, options, kept, pair_units, summary)
-          .run();
+          .run(proof);
       summary.is_overdue = options.overdue_token.stop_requested();
       append(summary.insecure_cases, list_miscounted_deficits(table, participants));
       if (const UnitTrips* const trips = table.get_outages().get_unit_trips()) {

@@ -25,6 +25,6 @@ VerificationSummary secure_table(const GridModel& model, DraftTable& table,
                                  const ShedLimits& limits, const ComputeOptions& options,
                                  const KeptSingles& kept,
                                  const std::vector<ContingencySet>& unbalanced_cases,
-                                 PairUnitPlanner* pair_units);
+                                 PairUnitPlanner* pair_units, ExcessProof& proof);
 
 }  // namespace ras

@@ -3,7 +3,6 @@
 #include <map>
 #include <numeric>
 
-#include "arming/analysis/excess_search.hpp"
 #include "base/parallel_for.hpp"
 #include "scheme/table/entry.hpp"
 
@@ -168,7 +167,7 @@ void SinglePlanner::store_single(ContingencyId id, ContingencyRule rule, SingleE
 // A gain goes first, because security does not depend on it. What serves only combinations goes
 // before what secures a single. The balance itself exceeds a limit only by the last feeder that it
 // takes.
-bool SinglePlanner::reduce_singles(std::size_t thread_count) {
+bool SinglePlanner::reduce_singles(std::size_t thread_count, ExcessProof& proof) {
   const double overshoot_mw = table_.get_order().max_overshoot_mw;
   const auto trim_member = [&](const ContingencySet& set, double excess_mw) {
     const bool uses_list = compute_balance_level(table_.get_common(), {set.begin(), set.end()}) > 0;
@@ -178,21 +177,22 @@ bool SinglePlanner::reduce_singles(std::size_t thread_count) {
            (uses_list && set.size() > 1 && trim_loss(set, excess_mw, overshoot_mw, false)) ||
            trim_loss(set, excess_mw, overshoot_mw, true);
   };
-  return reduce_excessive_entries(table_, limits_, thread_count, trim_member).empty();
+  return reduce_excessive_entries(table_, limits_, thread_count, trim_member, proof).empty();
 }
 
-void SinglePlanner::trim_singles(TablePlan* next_plan, std::size_t thread_count) {
-  const bool is_within_limits = reduce_singles(thread_count);
+void SinglePlanner::trim_singles(TablePlan* next_plan, std::size_t thread_count,
+                                 ExcessProof& proof) {
+  const bool is_within_limits = reduce_singles(thread_count, proof);
   if (next_plan != nullptr) {
     store_plan(*next_plan);
   }
   if (is_within_limits) {
-    extend_insecure_singles(thread_count);
+    extend_insecure_singles(thread_count, proof);
   }
 }
 
 // Every union fits without the extensions, so nothing else is trimmed for them.
-void SinglePlanner::extend_insecure_singles(std::size_t thread_count) {
+void SinglePlanner::extend_insecure_singles(std::size_t thread_count, ExcessProof& proof) {
   const ShedOrder& order = table_.get_order();
   std::map<ContingencyId, SingleEntry> originals;
   const auto extend_single = [&](ContingencyId id, double max_added_mw) {
@@ -223,7 +223,8 @@ void SinglePlanner::extend_insecure_singles(std::size_t thread_count) {
     return;
   }
   reduce_excessive_entries(
-      table_, limits_, thread_count, [&](const ContingencySet& set, double excess_mw) {
+      table_, limits_, thread_count,
+      [&](const ContingencySet& set, double excess_mw) {
         const ContingencyId id = std::ranges::max(set, {}, get_added_mw);
         const double added_mw = get_added_mw(id);
         if (added_mw > 0) {
@@ -231,7 +232,8 @@ void SinglePlanner::extend_insecure_singles(std::size_t thread_count) {
                         added_mw - std::clamp(excess_mw, min_trim_share * added_mw, added_mw / 2));
         }
         return added_mw > 0;
-      });
+      },
+      proof);
 }
 
 bool SinglePlanner::trim_loss(const ContingencySet& contingencies, double excess_mw,

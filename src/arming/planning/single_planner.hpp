@@ -1,5 +1,6 @@
 #pragma once
 
+#include "arming/analysis/excess_search.hpp"
 #include "arming/optimization/draft_table.hpp"
 #include "arming/optimization/shed_limits.hpp"
 #include "arming/optimization/table_plan.hpp"
@@ -34,11 +35,12 @@ class SinglePlanner {
   /// Plans each contingency that is in service, as if it were armed, within its own limit.
   void plan_singles(std::size_t thread_count);
   /// Follows plan_singles, and requires unit_trips. Each line trips the candidate that secures it
-  /// at the lowest cost, or no unit if that is cheaper.
-  void arm_units(const UnitCandidates& candidates, std::size_t thread_count);
+  /// at the lowest cost, or no unit if that is cheaper. max_work_count is for an ExcessProof.
+  void arm_units(const UnitCandidates& candidates, std::size_t thread_count,
+                 std::uint64_t max_work_count);
   /// Gives any room that is left to the singles that stay insecure. Before that it stores the
   /// entries in next_plan, unless that is null.
-  void trim_singles(TablePlan* next_plan, std::size_t thread_count);
+  void trim_singles(TablePlan* next_plan, std::size_t thread_count, ExcessProof& proof);
 
   struct UnitPlan {
     SingleEntry entry;
@@ -75,7 +77,7 @@ class SinglePlanner {
   void store_plan(TablePlan& plan) const;
 
   /// Returns whether every union is then within the limits.
-  bool reduce_singles(std::size_t thread_count);
+  bool reduce_singles(std::size_t thread_count, ExcessProof& proof);
   void plan_single(ContingencyId id);
   void apply_ac_corrections(ContingencyId id, const UnitSet& units);
   void compare_candidates(ContingencyId id);
@@ -91,7 +93,7 @@ class SinglePlanner {
   SingleEntry compute_bounded_entry(ContingencyId id) const;
   /// Computes the rule's credits.
   void store_single(ContingencyId id, ContingencyRule rule, SingleEntry single);
-  void extend_insecure_singles(std::size_t thread_count);
+  void extend_insecure_singles(std::size_t thread_count, ExcessProof& proof);
   /// Lowers the loss of the member that is furthest above its supply less max_undershed_mw.
   bool trim_loss(const ContingencySet& contingencies, double excess_mw, double max_undershed_mw,
                  bool includes_single);

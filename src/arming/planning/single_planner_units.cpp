@@ -110,9 +110,11 @@ SinglePlanner::UnitPlan SinglePlanner::plan_with_units(ContingencyId id, const U
 }
 
 // The trims of the table with no units come first. They decide which singles must stay secure.
-void SinglePlanner::arm_units(const UnitCandidates& candidates, std::size_t thread_count) {
+void SinglePlanner::arm_units(const UnitCandidates& candidates, std::size_t thread_count,
+                              std::uint64_t max_work_count) {
   if (kept_.plan == nullptr) {
-    reduce_singles(thread_count);
+    ExcessProof proof{max_work_count};
+    reduce_singles(thread_count, proof);
   }
   candidates_.resize(goals_.size());
   for (ContingencyId id = 0; id < goals_.size(); ++id) {

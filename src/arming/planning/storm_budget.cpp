@@ -8,7 +8,6 @@
 #include <ranges>
 #include <utility>
 
-#include "arming/analysis/excess_search.hpp"
 #include "arming/analysis/shed_bounds.hpp"
 #include "arming/network/pair_set.hpp"
 
@@ -28,11 +27,10 @@ std::uint32_t get_rounding_step(std::uint32_t weight) {
 
 /// The largest size up to which no set exceeds the limits.
 std::uint32_t count_assured_events(const DraftTable& table, const ShedLimits& limits,
-                                   std::size_t thread_count) {
-  const std::vector<ContingencySet> excessive = reduce_excessive_terms(
-      table, limits, thread_count, [](const ContingencySet&, double) { return false; });
-  if (!excessive.empty()) {
-    return excessive.front().size() - 1;
+                                   const ExcessProof& proof, std::size_t thread_count) {
+  if (const std::uint32_t size = find_max_proved_size(table, limits, thread_count, proof);
+      size < ContingencySet::max_size) {
+    return size;
   }
   const bool has_excessive_triple = std::ranges::any_of(
       table.get_amended_triples(),
@@ -161,7 +159,7 @@ std::vector<Term> list_overlaps(const ShedOrder& order,
 }  // namespace
 
 void add_storm_budget(const DraftTable& table, ShedLimits limits, double safe_surplus_mw,
-                      std::size_t thread_count, CommonSection& common) {
+                      const ExcessProof& proof, std::size_t thread_count, CommonSection& common) {
   const ShedOrder& order = table.get_order();
   const RankSet shared = find_shared_feeders(table);
   std::vector<std::vector<Rank>> relief_ranks;
@@ -185,13 +183,14 @@ void add_storm_budget(const DraftTable& table, ShedLimits limits, double safe_su
   }
   const bool is_quiet = safe_surplus_mw >= limits.surplus_mw;
   limits.surplus_mw = safe_surplus_mw;
-  common.storm = {.assured_count = is_quiet ? std::uint32_t{ContingencySet::max_size}
-                                            : count_assured_events(table, limits, thread_count),
-                  .budget = order.round_down_to_units(safe_surplus_mw),
-                  .shared_relief = order.round_up_to_units(order.compute_load_mw(shared) +
-                                                           order.max_overshoot_mw),
-                  .terms = list_storm_terms(table, limits, thread_count),
-                  .overlaps = list_overlaps(order, relief_ranks)};
+  common.storm = {
+      .assured_count =
+          is_quiet ? proof.max_size : count_assured_events(table, limits, proof, thread_count),
+      .budget = order.round_down_to_units(safe_surplus_mw),
+      .shared_relief =
+          order.round_up_to_units(order.compute_load_mw(shared) + order.max_overshoot_mw),
+      .terms = list_storm_terms(table, limits, thread_count),
+      .overlaps = list_overlaps(order, relief_ranks)};
 }
 
 }  // namespace ras

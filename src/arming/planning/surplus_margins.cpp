@@ -8,8 +8,6 @@
 #include <map>
 #include <ranges>
 
-#include "arming/analysis/excess_search.hpp"
-
 namespace ras {
 namespace {
 
@@ -20,6 +18,8 @@ constexpr std::array margin_shares = {1.0 / 2, 1.0 / 8, 1.0 / 32};
 constexpr std::size_t max_first_share_contingency_count = 150;
 /// For each size. It bounds the bytes of the common section.
 constexpr std::size_t max_listed_set_count = 250;
+/// For all shares together; see ExcessProof.
+constexpr std::uint64_t max_margin_work_count = 2'000'000;
 
 /// The sets of one size whose margin is below a threshold.
 struct LowMargins {
@@ -32,7 +32,8 @@ struct LowMargins {
 std::array<LowMargins, ContingencySet::max_size> find_low_margins(const DraftTable& table,
                                                                   const ShedLimits& limits,
                                                                   double threshold_mw,
-                                                                  std::size_t thread_count) {
+                                                                  std::size_t thread_count,
+                                                                  ExcessProof& proof) {
   std::array<LowMargins, ContingencySet::max_size> found;
   const auto add_set = [&](const ContingencySet& set, double load_mw) {
     const double margin_mw = limits.compute_max_shed_mw(set) - load_mw;
@@ -43,12 +44,15 @@ std::array<LowMargins, ContingencySet::max_size> find_low_margins(const DraftTab
   };
   ShedLimits lowered = limits;
   lowered.surplus_mw -= threshold_mw;
-  reduce_excessive_terms(table, lowered, thread_count,
-                         [&](const ContingencySet& set, double excess_mw) {
-                           ++found.at(set.size() - 1).found_count;
-                           add_set(set, lowered.compute_max_shed_mw(set) + excess_mw);
-                           return false;
-                         });
+  proof.singles.clear();
+  reduce_excessive_terms(
+      table, lowered, thread_count,
+      [&](const ContingencySet& set, double excess_mw) {
+        ++found.at(set.size() - 1).found_count;
+        add_set(set, lowered.compute_max_shed_mw(set) + excess_mw);
+        return false;
+      },
+      proof);
   for (const auto& [triple, load_mw] : table.get_amended_triples()) {
     add_set(triple, load_mw);
   }
@@ -74,8 +78,10 @@ std::uint32_t list_exceptions(const ShedOrder& order, const LowMargins& found,
 }  // namespace
 
 SurplusMargins compute_surplus_margins(const DraftTable& table, ShedLimits limits,
-                                       std::size_t thread_count) {
+                                       const ExcessProof& proof, std::size_t thread_count) {
   SurplusMargins margins;
+  ExcessProof own_proof{std::min(proof.remaining_work_count, max_margin_work_count),
+                        proof.max_size};
   // A known surplus does not count towards the operators' caps.
   std::ranges::fill(limits.caps_mw, HUGE_VAL);
   const ShedOrder& order = table.get_order();
@@ -85,11 +91,12 @@ SurplusMargins compute_surplus_margins(const DraftTable& table, ShedLimits limit
   for (const double share : margin_shares | std::views::drop(is_large ? 1 : 0)) {
     const double threshold_mw = share * limits.surplus_mw;
     margin = std::min(margin, order.round_down_to_units(threshold_mw));
-    if (size_index == ContingencySet::max_size || margin == 0) {
+    if (size_index >= own_proof.max_size || margin == 0) {
       break;
     }
-    const auto found = find_low_margins(table, limits, threshold_mw, thread_count);
-    for (; size_index < found.size() && found.at(size_index).found_count < max_remaining_count;
+    const auto found = find_low_margins(table, limits, threshold_mw, thread_count, own_proof);
+    for (;
+         size_index < own_proof.max_size && found.at(size_index).found_count < max_remaining_count;
          ++size_index) {
       margin = list_exceptions(order, found.at(size_index), margin, margins.exceptions);
       margins.by_size.at(size_index) = margin;

@@ -44,6 +44,9 @@ struct ComputeOptions {
   /// If the search for triples takes more work than this, or is overdue, the table verifies only
   /// singles, named groups and pairs. See TripleSearchOptions::max_work_count.
   std::uint64_t max_triple_work_count = UINT64_MAX;
+  /// If keeping the triples within the safe surplus takes more work than this, the storm budget
+  /// bounds them instead. See ExcessProof.
+  std::uint64_t max_excess_work_count = 5'000'000;
   /// From an earlier search, or null. A table that verifies no triples has its amendments and
   /// alarms.
   const TriplePlan* kept_triples = nullptr;

@@ -37,6 +37,10 @@ Duration get_overdue_time(bool is_large_grid) {
 Duration get_min_stall_time() {
   return timing::table_life / 4;
 }
+/// From the snapshot. An older table would expire before it has a successor.
+Duration get_max_proposal_age() {
+  return timing::table_life - timing::table_period;
+}
 /// An event between two controllers' snapshots makes them differ once.
 constexpr std::size_t alarmed_difference_count = 3;
 /// The frequency does not wander by this much between a snapshot and the proposal of its table.
@@ -470,8 +474,12 @@ bool TableScheduler::is_leading_slot() const {
 }
 
 bool TableScheduler::is_computation_stalled(TimePoint now) const {
+  // The previous leader may have resigned over the same calculation, which a further one would
+  // start again. So the first table of a term may take as long as it can still be proposed.
+  const Duration min_stall_time =
+      proposal_.term == slot_.term ? get_min_stall_time() : get_max_proposal_age();
   return is_computing_table_ && is_leading_slot() && leader_computation_time_ &&
-         now - slot_.snapshot_time > std::max(get_min_stall_time(), 4 * *leader_computation_time_);
+         now - slot_.snapshot_time > std::max(min_stall_time, 4 * *leader_computation_time_);
 }
 
 bool TableScheduler::can_recompute(TimePoint now) const {
@@ -484,8 +492,7 @@ bool TableScheduler::can_recompute(TimePoint now) const {
 }
 
 void TableScheduler::review_candidate(TimePoint now) {
-  if (!is_leading_slot() ||
-      now - slot_.snapshot_time >= timing::table_life - timing::table_period) {
+  if (!is_leading_slot() || now - slot_.snapshot_time >= get_max_proposal_age()) {
     candidate_.reset();
   }
   // A table covers every event before its snapshot, and an isolated leader can have missed one. It

@@ -5,6 +5,7 @@
 #include "base/codec.hpp"
 #include "base/errors.hpp"
 #include "base/hex.hpp"
+#include "scheme/table/entry_cache.hpp"
 
 namespace ras {
 namespace {
@@ -81,8 +82,9 @@ std::shared_ptr<const ComputedTable> DecodedTableCache::get_table(const StoredTa
   if (tables_.size() == max_cached_table_count) {
     tables_.pop_front();
   }
-  tables_.emplace_back(stored.image.id,
-                       std::make_shared<const ComputedTable>(decode_stored_table(stored)));
+  auto decoded = std::make_shared<ComputedTable>(decode_stored_table(stored));
+  decoded->table.common.entries.set_cache(std::make_shared<EntryCache>());
+  tables_.emplace_back(stored.image.id, std::move(decoded));
   return tables_.back().second;
 }
 

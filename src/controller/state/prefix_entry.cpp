@@ -5,7 +5,7 @@
 #include "controller/state/statements.hpp"
 #include "scheme/protocol/default_layout.hpp"
 #include "scheme/protocol/handover.hpp"
-#include "scheme/table/entry.hpp"
+#include "scheme/table/entry_cache.hpp"
 
 namespace ras {
 namespace {
@@ -41,16 +41,39 @@ void assign_carried_part(StoredEvent& event, const EventPrefix& prefix, const Hi
       subtract_feeders(list_entry_feeders(table->table, prefix.events), event.entry.feeders);
   event.carried_mw = get_total_mw(table->details, event.carried_feeders);
   std::vector<FeederId> earlier;
+  UnitSet earlier_units;
   for (std::size_t count = 1; event.episode == event.record.id && count < prefix.events.size();
        ++count) {
     std::vector<FeederId> entry = list_entry_feeders(table->table, prefix.events.first(count));
     event.carried_events.push_back(
         make_carried_event(prefix.events[count - 1], subtract_feeders(entry, earlier)));
     earlier = std::move(entry);
-    std::ranges::set_difference(list_entry_units(table->table, prefix.events.first(count)),
-                                list_entry_units(table->table, prefix.events.first(count - 1)),
-                                std::back_inserter(event.carried_events.back().units));
+    if (!table->table.common.units.empty()) {
+      UnitSet units = list_entry_units(table->table, prefix.events.first(count));
+      std::ranges::set_difference(units, earlier_units,
+                                  std::back_inserter(event.carried_events.back().units));
+      earlier_units = std::move(units);
+    }
   }
+}
+
+/// What the storm budget keeps out of the entry. table is from a DecodedTableCache.
+std::vector<FeederId> list_deferred_feeders(const ArmingTable& table, const EpisodeBalance& balance,
+                                            const EntryExtent& extent) {
+  const std::span<const ContingencyId> members = balance.get_members();
+  EntryCache& cache = *table.common.entries.get_cache();
+  return cache.get_feeders(members, {extent, {}, EntryCache::Selection::withheld}, [&] {
+    return table.common.uses_running_maximum ? list_withheld_feeders(table, members, extent)
+                                             : list_withheld_feeders(table, members);
+  });
+}
+
+/// get_entry, for such a table.
+std::vector<FeederId> list_full_loss_feeders(const ArmingTable& table,
+                                             std::span<const ContingencyId> contingencies) {
+  EntryCache& cache = *table.common.entries.get_cache();
+  return cache.get_feeders(contingencies, {.selection = EntryCache::Selection::full_losses},
+                           [&] { return get_entry(table, contingencies); });
 }
 
 }  // namespace
@@ -98,6 +121,19 @@ PrefixEntry compute_event_targets(const EventLog& log, const EventPrefix& prefix
   return entry;
 }
 
+double compute_deferred_mw(const EventPrefix& prefix, const History& history,
+                           DecodedTableCache& decoded_tables) {
+  const TablePointer stored =
+      prefix.table.version == default_version ? nullptr : history.find_table(prefix.table);
+  if (!stored) {
+    return 0;
+  }
+  const auto table = decoded_tables.get_table(*stored);
+  EpisodeBalance balance;
+  const EntryExtent extent = balance.evaluate_events(table->table.common, prefix.events);
+  return get_total_mw(table->details, list_deferred_feeders(table->table, balance, extent));
+}
+
 void assign_episode(StoredEvent& event, const StoredEvent* previous, const EventLog& log,
                     const EventPrefix& prefix, const History& history,
                     DecodedTableCache& decoded_tables) {
@@ -114,18 +150,15 @@ void assign_episode(StoredEvent& event, const StoredEvent* previous, const Event
     const CommonSection& common = table->table.common;
     EpisodeBalance balance;
     const EntryExtent extent = balance.evaluate_events(common, prefix.events);
-    const std::span<const ContingencyId> members = balance.get_members();
-    event.entry.withheld_feeders = common.uses_running_maximum
-                                       ? list_withheld_feeders(table->table, members, extent)
-                                       : list_withheld_feeders(table->table, members);
+    event.entry.withheld_feeders = list_deferred_feeders(table->table, balance, extent);
     event.deferred_mw = get_total_mw(table->details, event.entry.withheld_feeders);
     // A smaller loss gets no relief from the rule. The make-up sheds what the measured flows need.
-    if (members.size() < prefix.events.size()) {
+    if (balance.get_members().size() < prefix.events.size()) {
       const std::vector<ContingencyId> contingencies =
           list_uncommanded_contingencies(prefix.events);
       event.entry.withheld_feeders =
           unite_feeders(event.entry.withheld_feeders,
-                        subtract_feeders(get_entry(table->table, contingencies),
+                        subtract_feeders(list_full_loss_feeders(table->table, contingencies),
                                          list_entry_feeders(table->table, prefix.events)));
     }
     event.entry.withheld_mw = get_total_mw(table->details, event.entry.withheld_feeders);

@@ -15,6 +15,10 @@ std::vector<ContingencyId> list_uncommanded_contingencies(std::span<const EventR
 PrefixEntry compute_event_targets(const EventLog& log, const EventPrefix& prefix,
                                   const History& history, DecodedTableCache& decoded_tables);
 
+/// The StoredEvent::deferred_mw that assign_episode gives the prefix's last event.
+double compute_deferred_mw(const EventPrefix& prefix, const History& history,
+                           DecodedTableCache& decoded_tables);
+
 /// Sets the event's episode, entry and carried events. previous is the real event before it, or
 /// null.
 void assign_episode(StoredEvent& event, const StoredEvent* previous, const EventLog& log,

@@ -222,11 +222,10 @@ void review_uncommitted_event(const StateContext& context, const EventLog& log, 
     return;
   }
   const EventPrefix prefix = log.find_prefix(*latest);
-  StoredEvent event{*latest};
-  assign_episode(event, nullptr, log, prefix, context.get_history(),
-                 context.state.get_decoded_tables());
-  if (event.deferred_mw > 0) {
-    alarms.push_back(make_withheld_alarm(prefix.events.front().id, event.deferred_mw));
+  if (const double deferred_mw =
+          compute_deferred_mw(prefix, context.get_history(), context.state.get_decoded_tables());
+      deferred_mw > 0) {
+    alarms.push_back(make_withheld_alarm(prefix.events.front().id, deferred_mw));
   }
 }
 

@@ -266,6 +266,8 @@ void TripRecorder::collect_events(RecordTrips& batch, TimePoint now) {
       append_event(batch, known);
     }
   }
+  // Storing an event revises every later one.
+  std::ranges::stable_sort(batch.events, {}, &EventRecord::detected_at);
 }
 
 void TripRecorder::collect_trips(RecordTrips& batch, TimePoint now) {

@@ -4,6 +4,7 @@
 
 #include "scheme/protocol/balance_step.hpp"
 #include "scheme/protocol/default_layout.hpp"
+#include "scheme/table/entry_cache.hpp"
 #include "scheme/table/radial_chain.hpp"
 #include "scheme/table/unit_rule.hpp"
 
@@ -48,7 +49,11 @@ EntryExtent EpisodeBalance::append_events(const CommonSection& common,
     }
     add_event(common, event);
     if (common.uses_running_maximum ? !is_surplus_step(event) : &event == &events.back()) {
-      extent_ = extend_entry(common, extent_, members_, compute_balance(common));
+      const PrefixBalance balance = compute_balance(common);
+      const auto extend = [&] { return extend_entry(common, extent_, members_, balance); };
+      EntryCache* const cache = common.entries.get_cache();
+      extent_ =
+          cache != nullptr ? cache->get_extent(members_, {extent_, balance}, extend) : extend();
     }
   }
   return extent_;

@@ -1,6 +1,7 @@
 #include "scheme/protocol/episode_entry.hpp"
 
 #include "scheme/protocol/balance_step.hpp"
+#include "scheme/table/entry_cache.hpp"
 #include "scheme/table/unit_rule.hpp"
 
 namespace ras {
@@ -89,6 +90,19 @@ void TargetSelector::select_entry(const ArmingTable& table, std::span<const Even
 
 void TargetSelector::collect_entry(const ArmingTable& table, std::span<const EventRecord> events,
                                    const EntryExtent& extent, std::vector<FeederId>& entry) {
+  EntryCache* const cache = table.common.entries.get_cache();
+  if (cache == nullptr || events.empty() || events.back().id.is_test) {
+    return collect_zone_entries(table, events, extent, entry);
+  }
+  entry = cache->get_feeders(balance_.get_members(), {extent}, [&] {
+    collect_zone_entries(table, events, extent, entry);
+    return entry;
+  });
+}
+
+void TargetSelector::collect_zone_entries(const ArmingTable& table,
+                                          std::span<const EventRecord> events,
+                                          const EntryExtent& extent, std::vector<FeederId>& entry) {
   entry.clear();
   if (events.empty()) {
     return;

@@ -81,6 +81,9 @@ class TargetSelector {
                      const EntryExtent& extent, std::vector<FeederId>& entry);
   void collect_entry(const ArmingTable& table, std::span<const EventRecord> events,
                      const EntryExtent& extent, UnitSet& entry) const;
+  /// collect_entry without the table's cache.
+  void collect_zone_entries(const ArmingTable& table, std::span<const EventRecord> events,
+                            const EntryExtent& extent, std::vector<FeederId>& entry);
   /// Replaces added with what the last count of the events add to their entry.
   template <typename Id>
   void select_additions(const ArmingTable& table, std::span<const EventRecord> events,

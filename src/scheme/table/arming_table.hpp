@@ -15,8 +15,30 @@
 
 namespace ras {
 
+class EntryCache;
 class PackedConstraints;
 class PackedStormTerms;
+
+/// A copy of a table can be changed, so it gets no cache. A comparison ignores it.
+class EntryCacheHandle {
+ public:
+  EntryCacheHandle() = default;
+  EntryCacheHandle(const EntryCacheHandle& /*other*/) noexcept {}
+  // NOLINTNEXTLINE(cert-oop54-cpp,bugprone-unhandled-self-assignment): it only drops the cache.
+  EntryCacheHandle& operator=(const EntryCacheHandle& /*other*/) noexcept {
+    cache_.reset();
+    return *this;
+  }
+  ~EntryCacheHandle() = default;
+
+  /// Null unless set_cache was called.
+  EntryCache* get_cache() const { return cache_.get(); }
+  void set_cache(std::shared_ptr<EntryCache> cache) { cache_ = std::move(cache); }
+  bool operator==(const EntryCacheHandle& /*other*/) const { return true; }
+
+ private:
+  std::shared_ptr<EntryCache> cache_;
+};
 
 enum class ContingencyState : std::uint8_t { armed, disarmed, test, out_of_service };
 inline constexpr std::array<std::string_view, 4> contingency_state_names = {
@@ -195,6 +217,8 @@ struct CommonSection {
   std::vector<ArmedUnit> units;
   /// Bounds the output of all the units that an episode trips. 0 if units is empty.
   std::uint32_t max_generation_trip_kw = 0;
+  /// For the whole table that has this section.
+  EntryCacheHandle entries;
 
   bool operator==(const CommonSection&) const = default;
 };

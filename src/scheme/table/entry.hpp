@@ -27,6 +27,8 @@ struct EntryExtent {
   std::uint64_t withheld_depth = 0;
   /// The greatest depth of any prefix, with its other supply.
   std::uint64_t max_depth = 0;
+
+  bool operator==(const EntryExtent&) const = default;
 };
 
 /// The changes of the power balance in a prefix that the rules of its contingencies do not state.

@@ -62,5 +62,23 @@ TEST_F(StormWork, CachedEntriesEqualThoseOfACopyOfTheTable) {
   }
 }
 
+// If each query decoded every case, this would take over an hour.
+TEST(CaseList, QueryForASingleReadsNoLargerCase) {
+  constexpr ContingencyId count = 1000;
+  std::vector<ContingencySet> cases = {{7}};
+  for (ContingencyId first = 0; first < count; ++first) {
+    for (ContingencyId second = first + 1; second < count; ++second) {
+      cases.push_back({first, second});
+    }
+  }
+  TableDetails details;
+  details.alarmed_cases = CaseList(cases);
+  for (ContingencyId query = 0; query < 500 * count; ++query) {
+    const ContingencyId id = query % count;
+    ASSERT_EQ(is_alarmed(details, {&id, 1}), id == 7);
+  }
+  EXPECT_TRUE(is_alarmed(details, std::vector<ContingencyId>{999, 3}));
+}
+
 }  // namespace
 }  // namespace ras

@@ -15,3 +15,8 @@ usually give the same key. A batch stores its events in the order of their detec
 **Cost.** Up to 2,048 lists of feeders for each of four tables. Field nodes have no cache.
 
 **Tests.** `StormWork.*`.
+
+## The same in the alarm for defective breakers
+
+With that fixed, 100 lines of 300 in random order still left no quorum for 75 s. The last table alarmed so many sets that `is_alarmed`, which decoded them all, took 2 ms. `breaker_defective` calls it for each
+contingency at every update. `CaseList::has_subset_of` now stops at the first set that is too large. The test is `CaseList.QueryForASingleReadsNoLargerCase`.

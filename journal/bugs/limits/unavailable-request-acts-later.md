@@ -8,13 +8,15 @@
 
 **Fix.**
 
-- The leader appends a request only after an empty entry, the barrier, has committed, and within 4 s of the request. That also covers a full disk that no write has found yet.
-- Sheds, tests and restorations skip the barrier while the disks work, because they expire. A restoration now stops unless the leader's first assessment, which follows its commit, is stored within 5 s.
+- While a majority's disks are faulty, the leader appends a request only after an empty entry, the barrier, has committed. Slow disks pass that, and full ones do not.
+- It decides a request only within 4 s, so that the commit precedes the 503.
+- A restoration stops unless the leader's first assessment, which follows its commit, is stored within 5 s. A shed and a test already expired by themselves.
 
-**Rejected.** Refusing only under the alarm leaves its first 3 s, and the time until the next write. Expiring an entry when it is applied needs the time of its commit, which no replica knows. A second entry that confirms the first has the same gap as the barrier, and needs a format.
+**Rejected.** Expiring an entry when it is applied needs the time of its commit, which no replica knows. A barrier before every change of the settings also covers a full disk that no write has found yet.
+It worked, but delays every inhibit by a commit, and still leaves the time between the two commits.
 
-**What remains.** If the quorum ends between the barrier's commit and the next, a change of the settings can commit after its 503, which says that the outcome is unknown.
+**What remains.** A change of the settings, the model or the switch whose own commit is the first to fail can commit after its 503, which says that the outcome is unknown.
 
-**Cost.** One more commit for a change of the settings, the model or the monitor-only switch. A request waits for a leader for 4 s instead of 5.
+**Cost.** A request waits for a leader for 4 s instead of 5, and on slow disks for one more commit.
 
 **Tests.** `LateRequests.*`.

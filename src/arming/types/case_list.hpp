@@ -15,11 +15,15 @@ class CaseList {
   bool empty() const { return differences_.empty(); }
   /// In ascending order.
   std::vector<ContingencySet> list_cases() const;
+  /// Reads only the cases that are no larger than contingencies.
+  bool has_subset_of(std::span<const ContingencyId> contingencies) const;
 
   bool operator==(const CaseList&) const = default;
   RAS_FIELDS(radix_, differences_)
 
  private:
+  ContingencySet decode_case(std::uint64_t number) const;
+
   /// A set is a number whose digits in this radix are its members plus one.
   std::uint64_t radix_ = 2;
   std::vector<std::uint64_t> differences_;

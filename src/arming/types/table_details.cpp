@@ -97,9 +97,7 @@ bool is_alarmed(const TableDetails& details, std::span<const ContingencyId> cont
   };
   return details.cascade_limits.is_exceeded(contingencies) ||
          std::ranges::any_of(details.groups, is_alarmed_group) ||
-         std::ranges::any_of(
-             details.alarmed_cases.list_cases(),
-             [&](const ContingencySet& alarmed) { return alarmed.is_subset_of(contingencies); });
+         details.alarmed_cases.has_subset_of(contingencies);
 }
 
 }  // namespace ras

@@ -19,16 +19,6 @@ bool has_taken_effect(const OperatorCommand& command) {
          std::holds_alternative<EndSession>(command);
 }
 
-/// Whether a late commit is harmless. The first three expire by themselves.
-bool tolerates_late_commit(const OperatorCommand& command) {
-  return std::holds_alternative<ShedManually>(command) ||
-         std::holds_alternative<StartFunctionalTest>(command) ||
-         std::holds_alternative<RestoreFeeders>(command) ||
-         std::holds_alternative<CancelCommand>(command) ||
-         std::holds_alternative<AcknowledgeAlarm>(command) ||
-         std::holds_alternative<RejectCommand>(command) || has_taken_effect(command);
-}
-
 }  // namespace
 
 TimePoint RequestForwarder::get_earliest_send_time(TimePoint now) const {
@@ -162,7 +152,7 @@ OperatorRequest RequestForwarder::adapt_request(OperatorRequest request,
 
 bool RequestForwarder::confirm_log_commits(const OperatorRequest& request) {
   const raft::Status& consensus = context_.consensus;
-  if (!barrier_ && tolerates_late_commit(request.command) && !consensus.lacks_working_disks) {
+  if (!barrier_ && (!consensus.lacks_working_disks || has_taken_effect(request.command))) {
     return true;
   }
   if (!barrier_) {

@@ -15,8 +15,9 @@ namespace ras {
 /// ID is its result, whichever copy or leader it comes from. The leader accepts one request at a
 /// time, each on the state that the one before has left.
 ///
-/// An entry cannot be withdrawn, and commits whenever the quorum returns. So a command that would
-/// then act is appended only just after another entry, the barrier, has committed.
+/// An entry cannot be withdrawn, and commits whenever the quorum returns. So while the disks of a
+/// majority are full or slow, a request is appended only just after an empty entry, the barrier,
+/// has committed.
 class RequestForwarder {
  public:
   using Context = ContextOf<uses::State, uses::Estimator, uses::Telemetry, uses::Consensus,

@@ -4,8 +4,9 @@
 namespace ras::raft {
 namespace {
 
-/// The backoff grows with each of this many failed campaigns.
-constexpr std::uint32_t max_backoff_count = 3;
+/// One campaign often fails while the others recover, so the backoff starts with the second. It
+/// grows until this many have failed.
+constexpr std::uint32_t max_backoff_count = 4;
 
 /// The node with the highest value campaigns first.
 auto get_fitness(const PeerStatus& status, PeerId peer) {
@@ -70,7 +71,7 @@ Duration Consensus::draw_campaign_delay() {
   // Two nodes that do not hear each other can have the same rank. A voter refuses pre-votes until
   // its candidate has given up, so both would start again together, and split every vote.
   const Duration backoff =
-      2 * std::min(failed_campaign_count_, max_backoff_count) * get_campaign_spacing();
+      2 * (std::clamp(failed_campaign_count_, 1U, max_backoff_count) - 1) * get_campaign_spacing();
   return rank * get_campaign_spacing() + 1us +
          draw_duration(RaftParameters::campaign_jitter + backoff);
 }

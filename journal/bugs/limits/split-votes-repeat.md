@@ -6,8 +6,8 @@
 
 **Cause.** Each ranked itself first. A voter refuses pre-votes until its candidate gives up, which cancelled the random timeout and restarted both together. Only 20 ms of jitter remained.
 
-**Fix.** After each failed campaign, a controller's random delay grows by 400 ms, up to 1.2 s, until it knows a leader. Ranking by `connected_mask` would not cover a one-way link or an earlier release.
+**Fix.** After each failed campaign but the first, a controller's random delay grows by 400 ms, up to 1.2 s, until it knows a leader. Ranking by `connected_mask` would not cover a one-way link or an earlier release.
 
-**Cost.** None for a first campaign.
+**Cost.** None for the first two campaigns. A backoff after the first delayed an ordinary start by 0.2 s.
 
 **Test.** `LatencyTest.ReplacesADeadLeaderIfTheFirstCandidatesCannotHearEachOther`, on 100 networks for each kind of delay.

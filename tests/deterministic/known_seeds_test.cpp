@@ -20,9 +20,8 @@ bool is_shed_bounded(std::uint64_t seed, FaultMix mix,
 
 /// For the steps of a seed that suffice for its violation. The violation also needs a rare order of
 /// messages, which any change of the schedule replaces, so several orders are tried.
-bool is_rule_kept(std::string_view rule_name, std::string_view text) {
+bool is_rule_kept(std::string_view rule_name, Scenario scenario) {
   constexpr int attempt_count = 16;
-  Scenario scenario = parse_scenario(text);
   for (int attempt = 0; attempt < attempt_count; ++attempt) {
     SimulatedRun run = simulate_scenario(scenario);
     EXPECT_GT(run.findings.rules[rule_name].checked, 0);
@@ -36,6 +35,10 @@ bool is_rule_kept(std::string_view rule_name, std::string_view text) {
   return true;
 }
 
+bool is_rule_kept(std::string_view rule_name, std::string_view text) {
+  return is_rule_kept(rule_name, parse_scenario(text));
+}
+
 bool is_shed_bounded(std::string_view text) {
   return is_rule_kept("P5 upper bound", fmt::format(R"(
 grid = {{substations = 20, zones = 2, feeders = 100, contingencies = 10}}
@@ -44,18 +47,45 @@ system = {{controllers = 3, telemetry_per_s = 1000}}
                                                     text));
 }
 
-// These three are not reduced to their steps, so any change of the messages needs new seeds.
-
 TEST(KnownSeed, LossJustBeforeItsDetectorsRestartIsStoredOnce) {
-  EXPECT_KNOWN_BUG(is_shed_bounded(630011, FaultMix::focused, "P4 one event"));
+  EXPECT_KNOWN_BUG(is_rule_kept("P4 one event", R"(
+grid = {substations = 20, zones = 2, feeders = 100, contingencies = 10}
+system = {controllers = 5, telemetry_per_s = 1000}
+network = {loss_percent = 20, loss_burst_ms = 10, duplicate_percent = 0}
+duration_s = 20
+seed = 630011
+step = [
+  {at_s = 7.844052, action = "restart", nodes = ["detector:3"]},
+  {at_s = 8.072353, action = "partition", nodes = ["all"], from = ["zone:0"], one_way = true},
+  {at_s = 10.942966, action = "trip", contingencies = [4], mode = "to_end"},
+  {at_s = 10.950639, action = "restart", nodes = ["controller:1", "controller:2", "controller:0", "controller:2", "controller:3", "controller:4", "controller:0", "controller:4"]},
+  {at_s = 10.957634, action = "skew_clock", nodes = ["zone:1"], offset_ms = -37000},
+  {at_s = 10.957634, action = "restart", nodes = ["zone:1"]},
+  {at_s = 11.157519, action = "restart", nodes = ["detector:2", "detector:3"], disk = "empty"},
+  {at_s = 12.490531, action = "heal"},
+  {at_s = 13.027260, action = "trip", contingencies = [7], mode = "both_ends"},
+])"));
 }
 
 TEST(KnownSeed, UnitsOwnLossInAStormIsNotStoredAsCommanded) {
-  EXPECT_KNOWN_BUG(is_shed_bounded(620045, FaultMix::units, "P7 true cause"));
+  Scenario scenario = parse_scenario(generate_scenario(620045, FaultMix::units));
+  std::erase_if(scenario.steps, [](const Step& step) { return step.time > 16s; });
+  scenario.duration = 20s;
+  EXPECT_KNOWN_BUG(is_rule_kept("P7 true cause", std::move(scenario)));
 }
 
 TEST(KnownSeed, UnitThatOpensDuringAnotherLossStaysWithinItsEntry) {
-  EXPECT_KNOWN_BUG(is_shed_bounded(620038, FaultMix::units, "P5 generation excess"));
+  EXPECT_KNOWN_BUG(is_rule_kept("P5 generation excess", R"(
+grid = {substations = 20, zones = 2, feeders = 100, contingencies = 10, export_plants = 3, trippable_units = "all", max_generation_trip_mw = 1022}
+system = {controllers = 5, telemetry_per_s = 1000}
+network = {loss_percent = 5, loss_burst_ms = 0, duplicate_percent = 0, extreme_delay_percent = 100}
+duration_s = 12
+seed = 620038
+step = [
+  {at_s = 3.403344, action = "partition", nodes = ["detector:12", "detector:13", "substations:10%"], from = ["all"], one_way = true, planes = ["B"]},
+  {at_s = 6.987022, action = "trip", contingencies = [16], mode = "from_end"},
+  {at_s = 7.044961, action = "trip", contingencies = [1], mode = "blocked"},
+])"));
 }
 
 TEST(KnownSeed, HeldTripsAfterAStepOfTheLoadOpenOnlyTheirEntry) {

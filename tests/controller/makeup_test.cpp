@@ -7,6 +7,7 @@
 #include "controller/tracking/loop_action_summary.hpp"
 #include "grid/measurement_points.hpp"
 #include "tests/controller/makeup_fixture.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -383,6 +384,14 @@ TEST_F(Makeup, SwingOfTheFlowsIntoASilentZoneThatDidShedCausesNone) {
   shed_for(find_large_contingency(1));
   execute_orders_for(4s);
   EXPECT_THAT(ordered_feeders, IsEmpty());
+}
+
+TEST_F(Makeup, TargetsThatARecloserClosesAreReplaced) {
+  shed_for(largest);
+  execute_orders_for(500ms);
+  close_feeders(std::span(targets).first(targets.size() / 2));
+  execute_orders_for(2s);
+  EXPECT_KNOWN_BUG(!ordered_feeders.empty());
 }
 
 TEST_F(Makeup, SilentZoneThatShedHalfIsNotOvercompensated) {

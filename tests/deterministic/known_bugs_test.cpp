@@ -173,5 +173,12 @@ step = [
             0);
 }
 
+TEST(PhaseJump, OfAThirdOfACycleTripsNoStage) {
+  SimulatedRun run = simulate_small_scenario(R"(
+duration_s = 6
+step = [{at_s = 2, action = "phase_jump", degrees = -120, window_ms = 250}])");
+  EXPECT_KNOWN_BUG(run.records["breakers"].empty());
+}
+
 }  // namespace
 }  // namespace ras::sim::deterministic

@@ -20,6 +20,12 @@ TEST_F(SubstationTest, TripsOnArrivalAndOnlyOnce) {
   EXPECT_THAT(take_commands(), IsEmpty());
 }
 
+TEST_F(SubstationTest, FalseReportOfOneDetectorTripsNothing) {
+  deliver(detector_a, EventNotice{make_event(0, 5)});
+  advance_to(now + 1s);
+  EXPECT_KNOWN_BUG(take_commands().empty());
+}
+
 TEST_F(SubstationTest, ALateCopyIsExpiredUnlessItHasAnUnknownEvent) {
   const EventNotice notice{make_event(1, 5)};
   deliver(detector_a, notice);

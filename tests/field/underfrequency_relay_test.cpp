@@ -7,6 +7,7 @@
 #include <map>
 
 #include "base/time_units.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -154,6 +155,13 @@ TEST_F(SlowMeterTest, WithAWaiverOneScanTripsOnlyTheStagesThatItCrosses) {
   publish_scan(48.5);
   publish_scan(50);
   EXPECT_THAT(trip_delays, ElementsAre(testing::Key(0), testing::Key(1)));
+}
+
+TEST_F(SlowMeterTest, WithAWaiverAWrongScanTripsNothing) {
+  start_meter(1s, true);
+  publish_scan(48.7);
+  publish_scan(50);
+  EXPECT_KNOWN_BUG(trip_delays.empty());
 }
 
 TEST_F(SlowMeterTest, ScanIsMeasuredAndNeedsAWaiverIfItIsSlow) {

@@ -320,7 +320,7 @@ TEST_F(SmallGrid, GroupIsVerifiedOnlyIfEveryOrderGetsItsRelief) {
              .substations = {{"plant", 0}},
              .buses = std::vector<Bus>(5),
              .generators = {{0, 1600, 2400, 1, 9600}},
-             .feeders = {{"works", 0, 800, true}},
+             .feeders = std::vector<Feeder>(8, {"works", 0, 100}),
              .detector_sites = {0}};
     for (BusIndex bus = 1; bus <= 4; ++bus) {
       model.contingencies.push_back({"circuit", ContingencyKind::line, 2 * (bus - 1), 0});

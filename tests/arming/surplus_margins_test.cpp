@@ -39,6 +39,21 @@ TEST_F(SurplusMarginsTest, SmallManualShedWithholdsOnlyFromSetsAtTheFrequencyLim
   }
 }
 
+TEST_F(SurplusMarginsTest, SmallManualShedWithholdsNothingFromAPairThatTheBoundOverstates) {
+  // The storm budget allows for the largest feeder of the balance list in every entry.
+  model.feeders.back().load_mw = computed.details.safe_surplus_mw;
+  snapshot = make_nominal_snapshot(model);
+  computed = compute();
+  std::size_t pair_count = 0;
+  for (const Contingencies& ids : list_all_cases()) {
+    if (ids.size() == 2 && !is_alarmed(computed.details, ids) && compute_peak_hz(ids, 1) < 51) {
+      ++pair_count;
+      EXPECT_TRUE(is_relieved(ids, 1)) << testing::PrintToString(ids);
+    }
+  }
+  EXPECT_GT(pair_count, 0);
+}
+
 TEST_F(SurplusMarginsTest, NoManualShedTakesARelievedSetAboveTheFrequencyLimit) {
   for (const double share : {0.02, 0.1, 0.3, 0.49}) {
     const double manual_shed_mw = share * computed.details.safe_surplus_mw;

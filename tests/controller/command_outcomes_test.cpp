@@ -180,10 +180,9 @@ TEST_F(CommandOutcomes, ManualShedsStopAtTheOverfrequencyLimitOnFilteredMeters) 
   const TableDetails details = decode_stored_details(*get_history().find_active_table(get_now()));
   ASSERT_EQ(execute(0, ShedManually{0.9 * details.safe_surplus_mw}).status,
             CommandStatus::committed);
-  for (int step = 0; step < 20; ++step) {
-    execute_orders_for(100ms);
-    execute(0, ShedManually{0.15 * details.safe_surplus_mw});
-  }
+  execute_orders_for(1300ms);
+  result = execute(0, ShedManually{0.2 * details.safe_surplus_mw});
+  EXPECT_THAT(result.message, HasSubstr("over-frequency"));
   execute_orders_for(10s);
   EXPECT_LE(grid.get_max_frequency_hz(), 51.5);
 }

@@ -1,8 +1,5 @@
 // The replacement of failed commands.
 
-#include <cmath>
-
-#include "base/time_units.hpp"
 #include "controller/backup_shed/shed_demand.hpp"
 #include "controller/tracking/loop_action_summary.hpp"
 #include "grid/measurement_points.hpp"
@@ -367,23 +364,6 @@ TEST_F(Makeup, SilentZoneThatDidShedCausesOnlyAnAlarm) {
   EXPECT_THAT(ordered_feeders, IsEmpty());
   EXPECT_TRUE(has_alarm(0, alarm_names::shed_incomplete));
   EXPECT_EQ(execute(0, RestoreFeeders{}).status, CommandStatus::committed);
-}
-
-TEST_F(Makeup, SwingOfTheFlowsIntoASilentZoneThatDidShedCausesNone) {
-  const TimePoint started_at = get_now();
-  // The branches swing with half of the generators, against the other half.
-  edit_sample = [&](PointSample& sample) {
-    if (sample.point.kind != PointKind::feeder && sample.point.kind != PointKind::frequency) {
-      const bool is_opposed =
-          sample.point.kind == PointKind::generator && sample.point.index % 2 == 0;
-      const double swing = 0.08 * std::sin(1.6 * to_seconds(get_now() - started_at));
-      sample.value *= float(is_opposed ? 1 - swing : 1 + swing);
-    }
-  };
-  silent_substations = first_zone;
-  shed_for(find_large_contingency(1));
-  execute_orders_for(4s);
-  EXPECT_THAT(ordered_feeders, IsEmpty());
 }
 
 TEST_F(Makeup, TargetsThatARecloserClosesAreReplaced) {

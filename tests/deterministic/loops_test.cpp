@@ -303,5 +303,22 @@ step = [
   }
 }
 
+TEST(SilentZone, SwingOfItsBorderFlowsCausesNoMakeup) {
+  SimulatedRun run = simulate_scenario(parse_scenario(R"(
+duration_s = 11
+grid = {substations = 24, zones = 4, feeders = 120, contingencies = 10}
+system = {controllers = 3, telemetry_per_s = 600}
+step = [
+  {at_s = 4, action = "oscillate", amplitude_hz = 0.1, period_s = 4, duration_s = 30, power_percent = 5},
+  {at_s = 6, action = "partition", nodes = "zone:0", from = "controllers", one_way = true},
+  {at_s = 6.01, action = "trip", contingencies = [2]},
+  {at_s = 10, action = "heal"},
+])"));
+  ASSERT_FALSE(run.records["breakers"].empty());
+  for (const auto& command : run.records["breakers"]) {
+    EXPECT_EQ(command.at("cause"), "table");
+  }
+}
+
 }  // namespace
 }  // namespace ras::sim::deterministic

@@ -13,4 +13,4 @@ The spread of the frequencies also grows with any steep fall, since the meters s
 
 **Cost.** During a swing, a silent area's small shed gets no verdict and no replacement.
 
-**Test.** `Makeup.SwingOfTheFlowsIntoASilentZoneThatDidShedCausesNone`.
+**Test.** `SilentZone.SwingOfItsBorderFlowsCausesNoMakeup`.

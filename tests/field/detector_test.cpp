@@ -416,6 +416,18 @@ TEST_F(DetectorTest, LateReportNamesTheTableOfItsSendingFromLevel2) {
   }
 }
 
+TEST_F(DetectorTest, LateReportWithNoLeaseIsNotHeldPastADeadlineThatItCanMeet) {
+  advance_to(11s);
+  TableImage image = make_image(6, make_table(6));
+  image.header.format_level = FormatLevel::level_2;
+  deliver_image(image);
+  advance_to(12'500ms);
+  const EventRecord event = trip(0, 40ms);
+  EXPECT_EQ(event.hold, 125ms);
+  EXPECT_EQ(event.send_delay, 0ms);
+  EXPECT_EQ(trip(1, 150ms).send_delay, 150ms);
+}
+
 // Substations have tripped by the partner's power when this report leaves.
 TEST_F(DetectorTest, LateReportRanksBehindItsPartnersHoweverShortItsHold) {
   advance_to(11s);

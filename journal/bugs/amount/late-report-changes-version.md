@@ -16,6 +16,7 @@ Seed 630057 of the mix `focused` had a related cause. A restarted detector repor
 
 **Options and wrong guesses.** Evaluating the later event again opens the full amount, but on two versions. Ranking by arrival alone fails for a report that
 arrives within 80 ms of the end of a hold, since the substations then disagree. The first version also renamed an expired report, 2.3 s late, which split its episode; it now keeps its table.
+It also held every late report from its sending, and a tester measured 131 ms for 88 with no lease and a stall of 40 ms. A report that can meet its deadline now waits longer only across a change of table.
 
 **Cost.** A late report's targets on which the versions differ wait for up to 85 ms after its sending. If just one substation hears only the last
 repeat, and no later notice has relayed it, that substation takes the later event's version for both.

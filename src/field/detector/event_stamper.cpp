@@ -78,6 +78,11 @@ EventRecord EventStamper::stamp(const Detection& detection, const TableStore& ta
     const std::uint16_t candidate_mask = lease_holder_.shorten_hold(event, sent_at);
     event.candidate_mask = table->header.format_level != FormatLevel::level_0 ? candidate_mask : 0;
   }
+  // Only a change of table justifies a hold past a deadline that the report can still meet.
+  if (event.hold > timing::arrival_bound && event.send_delay < timing::trip_deadline &&
+      table == tables.find_usable(event.detected_at)) {
+    event.send_delay = {};
+  }
   // Relays that disagree on the value can still agree that the loss is smaller than the table's.
   if (const auto& rules = table->content->common.contingencies;
       detection.max_power_kw && event.id.contingency < rules.size() &&

@@ -34,9 +34,27 @@ The clock stops at the lowest of the cores' limits. A preloaded library reads wa
 - **The limit and the stopped time share one atomic word.** With a sequence lock, a writer that stalls would block its readers.
 - **Receive timestamps go through a history of the stops.** A datagram that waited in a socket across a stall would otherwise look older by its length.
 
+## Runs with injected stalls
+
+`tools/inject_stalls.py` stalled each of a worker's three cores independently, while builds kept the host's other cores busy. No test was skipped for a stall.
+
+| tests | stalls | real-time priority | passed |
+| --- | --- | --- | --- |
+| Interop, console, multi-host, operator, upgrade except the rolling one, command line, rehearsal | 20 ms to 1 s, 5% of the time | Yes | All |
+| Every scenario, multi-host, promises, interop | The same | No | All |
+| Operator, console, command line, rehearsal, disaster recovery, the rolling upgrade from 0.3 | 20 ms to 1 s, 2% | No | All |
+| The three scenarios that had failed in CI | 2 to 60 ms, 57% | Yes | All, in 365 s for 67 s of their own |
+
+Three tests first failed for mistakes in the new checks, and two for changes of the product. They passed once those were corrected. A planted exit and a planted late trip failed their scenarios under stalls.
+The large public cases need 16 cores, and were not run with injected stalls.
+
+Of 2,453 unit tests, on a clock that was stopped for 81% of the time, none failed because of it. One test of `EventLoop` had: it counts a timerfd's early returns, so that suite runs on the host's clock.
+
+Sixteen scenario runs on the **host's** clock, with stalls for 10 or 15% of the time, looked for wrong answers. Seven had late or missing trips or reports, and none violated any other rule.
+
 ## What it costs, and what it does not cover
 
 - While one core is stalled, the others compute in no time. A host that stalls therefore hides some slowness that a quiet host shows.
-- If each of three cores independently loses half of its time, a test takes up to eight times as long.
+- If each of three cores independently loses half of its time, a test takes five to eight times as long. With more cores on one clock, as in the large cases, it takes longer still.
 - No test meets an unscripted stall any more. The scenarios' `pause` steps and the simulator test how the scheme bears one.
 - A host that is merely slow, a disk that stalls, and the kernel's own timers (TCP, `SO_RCVTIMEO`) are not covered. The real-time tests keep their files in memory.

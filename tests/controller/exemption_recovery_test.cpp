@@ -47,6 +47,18 @@ TEST_F(LostExemptions, AreNotTakenFromProvisionedFilesOrFromAnotherSubstation) {
   EXPECT_EQ(get_settings().revision, 0);
 }
 
+// An interim default keeps a lifted exemption, so its time does not show that the history had it.
+TEST_F(LostExemptions, AreNotTakenFromADefaultThatHasExpired) {
+  const TableId expired_default{get_now()};
+  for (std::size_t index = 0; index <= RetentionLimits{}.recent_table_count; ++index) {
+    set_inhibited_feeders({FeederId(index % 2)});
+    run_for(1s);
+  }
+  set_inhibited_feeders({});
+  report_inhibit(get_substation(feeder), expired_default);
+  EXPECT_THAT(get_settings().settings.inhibited_feeders, IsEmpty());
+}
+
 TEST_F(LostExemptions, ARollbackOnAnyControllerKeepsAnInhibit) {
   set_inhibited_feeders({feeder});
   for (std::uint32_t index = 0; index < controller_count; ++index) {

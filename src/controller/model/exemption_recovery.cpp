@@ -24,13 +24,26 @@ bool is_unlisted_since(const History& history, FeederList list, FeederId feeder,
   return false;
 }
 
+/// Whether the history has the local default, or has so many later ones that it would have expired.
+bool may_have_held_default(const StateContext& context, const TableId& local_default) {
+  const History& history = context.get_history();
+  if (history.find_table(local_default)) {
+    return true;
+  }
+  const std::size_t later_count =
+      std::ranges::count_if(history.tables | std::views::keys, [&](const TableId& id) {
+        return id.version == default_version && id.snapshot_time > local_default.snapshot_time;
+      });
+  return later_count >= context.state.get_limits().recent_table_count;
+}
+
 std::vector<std::pair<FeederList, FeederId>> list_lost_exemptions(const StateContext& context,
                                                                   const FieldHealth& health) {
   const History& history = context.get_history();
   std::vector<std::pair<FeederList, FeederId>> lost;
   for (const NodeHealth& node : health.substations) {
     const std::optional<HeldExemptions>& held = node.heartbeat.exemptions;
-    if (!held || node.is_silent || history.find_table(held->default_table)) {
+    if (!held || node.is_silent || may_have_held_default(context, held->default_table)) {
       continue;
     }
     for (const auto& [list, feeders] :

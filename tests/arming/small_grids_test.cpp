@@ -315,7 +315,8 @@ TEST_F(SmallGrid, LossOfAnExportIsJudgedFromTheMeasuredFrequency) {
 
 TEST_F(SmallGrid, GroupIsVerifiedOnlyIfEveryOrderGetsItsRelief) {
   std::size_t verified_count = 0;
-  for (double rating_mw = 130; rating_mw < 200; rating_mw += 2) {
+  for (int whole_rating_mw = 130; whole_rating_mw < 200; whole_rating_mw += 2) {
+    const double rating_mw = whole_rating_mw;
     model = {.zones = {{"zone"}},
              .substations = {{"plant", 0}},
              .buses = std::vector<Bus>(5),

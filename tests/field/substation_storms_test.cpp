@@ -1,5 +1,6 @@
 // Events that follow each other, and several reports of one loss.
 
+#include "scheme/protocol/target_bitmap.hpp"
 #include "tests/field/substation_fixture.hpp"
 #include "tests/support/known_bugs.hpp"
 

@@ -1775,7 +1775,7 @@ components:
         added_entry_mw: {type: [number, "null"], description: What this event adds to the entry.}
         entry_unit_mw: {type: [number, "null"], description: "As entry_mw, for the output of units."}
         tripped_unit_mw: {type: number, description: "As tripped_mw, with the replacements."}
-        is_monitor_only: {type: boolean, description: The scheme was monitor-only at the detection.}
+        is_monitor_only: {type: boolean, description: "Monitor-only blocked it, and no substation has sent a command for it."}
         blocked_mw: {type: number, description: The load of the blocked targets.}
         blocked_unit_mw: {type: number, description: The output of the blocked units.}
         target_count: {type: integer}
@@ -2020,7 +2020,7 @@ components:
         entry_unit_mw: {type: number}
         tripped_units: *ids
         tripped_unit_mw: {type: number}
-        is_monitor_only: {type: boolean, description: The scheme was monitor-only at every detection.}
+        is_monitor_only: {type: boolean, description: It holds for each of the events.}
         blocked_feeders: {type: array, items: {type: integer}, description: Those that monitor-only substations would have opened.}
         blocked_mw: {type: number}
         blocked_units: {type: array, items: {type: integer}}
@@ -2105,5 +2105,5 @@ components:
           description: The first that applies after available, which alone lets the next table arm it.
         is_inhibited: {type: boolean}
         output_mw: {type: [number, "null"], description: At the latest table's snapshot. Null if it is not measured.}
-        contingencies: {<<: *ids, description: Those whose entries in the active table would trip it.}
+        contingencies: {<<: *ids, description: "Those whose entries in the active table would trip it, alone or in a pair."}
         trip: {oneOf: [$ref: "#/components/schemas/UnitTrip", type: "null"], description: While its state is tripped.}

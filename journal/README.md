@@ -161,6 +161,7 @@ The [manual](../README.md#documentation) describes the product of today.
 - [Tables, events and the amount shed](bugs/amount/)
 - [Relays, meters and the station LAN](bugs/detection/)
 - [The IEC 104 server](bugs/iec104/)
+- [The monitor-only switch](bugs/monitor-only/)
 - [Cases, registers and provisioning](bugs/input/)
 - [Storms, size and the quorum](bugs/limits/)
 - [The local default](bugs/local-default/)

@@ -39,6 +39,8 @@ The flag is in the record because the release must not start make-ups for an epi
 That flag follows the commit, and the substations follow the next table. A review found two wrong amounts in the seconds between. The snapshot counted a loss's shed by the flag alone, so it now corrects that by the stored outcomes.
 And one blocked event ended the make-up of its whole episode; it now removes only its own share. The event's table would be no better a guide than the flag: a substation switches when a table arrives, not when it activates.
 
+Testers then showed that the flag itself must follow the outcomes. See the [bugs](bugs/monitor-only/).
+
 Would-be make-ups are not recorded. They answer breaker failures, and no breaker has been tried.
 
 ## What I had missed

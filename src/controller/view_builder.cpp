@@ -23,6 +23,22 @@ void publish_openings(const EstimateContext& context, std::vector<Opening> openi
   view.openings = std::make_shared<const std::vector<Opening>>(std::move(openings));
 }
 
+/// Without the record of a trip, the estimator has only the feeder's nominal load.
+void apply_reported_loads(const ShedLedger& ledger, const OpeningReports& reports,
+                          std::span<Opening> openings) {
+  for (Opening& opening : openings) {
+    const auto entry = ledger.get_entries().find(opening.feeder);
+    if (opening.cause || opening.state != OpeningState::open ||
+        entry == ledger.get_entries().end()) {
+      continue;
+    }
+    if (const double load_mw = reports.get_tripped_load_mw(opening.feeder, entry->second);
+        load_mw > 0) {
+      opening.removed = {load_mw, load_mw};
+    }
+  }
+}
+
 std::shared_ptr<const std::vector<ActuatorId>> list_unclosed_actuators(
     const ReplicatedState& state) {
   const std::vector<FeederId> feeders = state.get_ledger().get_shed_feeders();
@@ -80,6 +96,7 @@ std::shared_ptr<const ControllerView> ViewBuilder::take_view(Duration monotonic)
       openings = components_.estimator.openings.list_openings(
           now, components_.tracker.list_uncommitted_trips());
     });
+    apply_reported_loads(components_.state.get_ledger(), components_.opening_reports, openings);
     publish_openings(components_.context, std::move(openings), now, view_);
     view_.tripped_units = components_.estimator.openings.list_tripped_units();
     view_.unproven_openings = components_.opening_reports.list_unproven_openings(
@@ -95,6 +112,7 @@ std::shared_ptr<const ControllerView> ViewBuilder::take_view(Duration monotonic)
   view_.relief_proposal = components_.makeup_planner.get_proposal();
   view_.alarms = components_.alarm_manager.get_alarms();
   view_.grid_snapshot = components_.scheduler.get_latest_snapshot();
+  view_.pickup_bounds_mw = components_.restorations.get_pickup_bounds_mw();
   view_.measurements = components_.trace_recorder.get_live_measurements();
   view_.status = status;
   return std::make_shared<const ControllerView>(view_);

@@ -17,7 +17,10 @@ def wait_for_armed_name(cluster, excluded_name=None):
     """Returns the name of the line's unit, once its entry has only one."""
 
     def find_name():
-        units = cluster.read_api("/units")["items"]
+        entry_units = cluster.read_api("/matrix")["contingencies"][LINE]["units"]
+        units = [
+            unit for unit in cluster.read_api("/units")["items"] if unit["unit"] in entry_units
+        ]
         names = [unit["name"] for unit in units if LINE in unit["contingencies"]]
         return len(names) == 1 and names[0] != excluded_name and names[0]
 

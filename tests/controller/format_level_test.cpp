@@ -64,6 +64,22 @@ TEST_F(FormatLevels, NewDeploymentHasTheNewestLevelFromItsFirstTable) {
   EXPECT_THAT(list_log_versions(), ElementsAre(3));
 }
 
+TEST_F(FormatLevels, RisesDespiteAHoldIfMostSubstationsHoldALaterSwitchPosition) {
+  start_upgrade();
+  ASSERT_EQ(execute(get_follower(), HoldUpgrade{newest_format_level}).status,
+            CommandStatus::committed);
+  Heartbeat heartbeat{.supported_format_level = newest_format_level};
+  heartbeat.output_switch = {get_now(), true};
+  for (const TimePoint end = get_now() + 4s; get_now() < end; run_for(500ms)) {
+    heartbeat.sent_at = get_now();
+    for (const NodeId node : list_active_field_nodes(model)) {
+      send_to_controllers(node, heartbeat);
+    }
+  }
+  EXPECT_EQ(get_level(), newest_format_level);
+  EXPECT_EQ(get_history().get_output_switch(), heartbeat.output_switch);
+}
+
 TEST_F(FormatLevels, RisesOnceEveryNodeHasRunTheNewReleaseForTheSoakTime) {
   start_upgrade();
   run_with_field(soak_time + 2s);

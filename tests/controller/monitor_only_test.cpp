@@ -2,6 +2,7 @@
 
 #include "controller/backup_shed/shed_state.hpp"
 #include "tests/controller/shed_fixture.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -56,6 +57,49 @@ TEST_F(MonitorOnly, ALostPositionIsRecoveredOnlyFromAMajorityOfTheSubstations) {
   ASSERT_EQ(execute(get_follower(), SetMonitorOnly{false}).status, CommandStatus::committed);
   report_switch(model.substations.size(), lost);
   EXPECT_FALSE(get_history().is_monitor_only());
+}
+
+TEST_F(MonitorOnly, PositionThatIsDatedAheadAppliesFromItsCommit) {
+  ASSERT_EQ(execute(get_leader(), SetMonitorOnly{true}).status, CommandStatus::committed);
+  const TimePoint blocked_at = get_now();
+  run_for(3s);
+  report_switch(model.substations.size(), {get_now() + 10min, false});
+  EXPECT_TRUE(get_history().was_monitor_only(blocked_at));
+  EXPECT_FALSE(get_history().was_monitor_only(get_now()));
+}
+
+TEST_F(MonitorOnly, ReleaseAppliesAfterTheTimeIsSetBack) {
+  ASSERT_EQ(execute(get_leader(), SetMonitorOnly{true}).status, CommandStatus::committed);
+  run_for(3s);
+  History history = get_history();
+  const TimePoint fast_time = get_now() + 10min;
+  history.switch_changes.push_back({{fast_time, false}, {"engineer", fast_time}});
+  StoredTable table = *history.find_newest_table();
+  table.image.header.output_switch = history.get_output_switch();
+  history.tables[table.image.id] = std::make_shared<const StoredTable>(table);
+  EXPECT_FALSE(history.was_monitor_only(get_now() + 3s));
+}
+
+TEST_F(MonitorOnly, ReplayOfTheLogDoesNotDependOnTheProvisionedPosition) {
+  ASSERT_EQ(execute(get_leader(), SetMonitorOnly{false}).status, CommandStatus::committed);
+  const OutputSwitch released = get_history().get_output_switch();
+  run_for(1s);
+  const OutputSwitch provisioned{get_now(), true};
+  StoredTable table = *provisioned_default;
+  table.image.header.output_switch = provisioned;
+  provisioned_default = std::make_shared<const StoredTable>(table);
+  for (std::uint32_t index = 0; index < controller_count; ++index) {
+    start_controller(index);
+  }
+  run_until_armed();
+  EXPECT_EQ(get_history().get_output_switch(), released);
+  report_switch(model.substations.size(), provisioned);
+  EXPECT_EQ(get_history().get_output_switch(), provisioned);
+}
+
+TEST_F(MonitorOnly, LostPositionIsRecoveredWhileHalfOfTheSubstationsAreSilent) {
+  report_switch(model.substations.size() / 2, {get_now(), true});
+  EXPECT_KNOWN_BUG(get_history().is_monitor_only());
 }
 
 class SwitchedOutputs : public ShedFixture {
@@ -126,6 +170,73 @@ TEST_F(SwitchedOutputs, ALossThatTheSubstationsDoNotYetBlockCountsAsShed) {
   set_switch(true);
   shed_for(find_large_contingency());
   EXPECT_NEAR(estimate_shed_mw(), shed_mw, 0.02 * get_targets_mw());
+}
+
+TEST_F(SwitchedOutputs, LossThatTheSubstationsStillBlockGetsNoMakeup) {
+  set_switch(true);
+  run_for(4s);
+  set_switch(false);
+  block_loss(find_large_contingency());
+  execute_orders_for(3s);
+  EXPECT_TRUE(get_history().events.back()->is_monitor_only);
+  EXPECT_THAT(get_history().events.back()->makeup_feeders, testing::IsEmpty());
+}
+
+TEST_F(SwitchedOutputs, LossThatOpensFeedersIsNotStoredAsMonitorOnly) {
+  set_switch(true);
+  shed_for(find_large_contingency());
+  run_for(500ms);
+  EXPECT_FALSE(get_history().events.back()->is_monitor_only);
+}
+
+TEST_F(SwitchedOutputs, CommandsAreRefusedUntilATableHasCarriedTheRelease) {
+  set_switch(true);
+  run_for(4s);
+  set_switch(false);
+  for (const OperatorCommand& command :
+       std::vector<OperatorCommand>{ShedManually{20}, RestoreFeeders{}}) {
+    const CommandResult result = execute(get_leader(), command);
+    EXPECT_EQ(result.status, CommandStatus::refused);
+    EXPECT_THAT(result.message, testing::HasSubstr("release"));
+  }
+  run_for(4s);
+  EXPECT_EQ(execute(get_leader(), ShedManually{20}).status, CommandStatus::committed);
+}
+
+TEST_F(SwitchedOutputs, BlockedManualShedIsNeitherReplacedNorFailed) {
+  const CommandResult shed = execute(get_leader(), ShedManually{60});
+  for (const FeederId feeder : shed.feeders) {
+    const TripRecord trip{.actuator = feeder,
+                          .cause = TripCause::manual,
+                          .outcome = TripOutcome::blocked,
+                          .commanded_at = get_now()};
+    send_to_controllers(get_substation(feeder), Confirmation{{}, {trip}, get_now()});
+  }
+  const auto get_outcome = [&] {
+    return get_history().find_command(shed.command_id)->field_command->outcome;
+  };
+  run_until([&] { return get_outcome().state != CommandState::in_progress; }, 30s);
+  EXPECT_THAT(get_ordered_feeders(BreakerAction::trip), testing::IsSubsetOf(shed.feeders));
+  EXPECT_THAT(get_outcome().failed_feeders, testing::IsEmpty());
+  EXPECT_THAT(get_outcome().message, testing::HasSubstr("blocked"));
+}
+
+TEST_F(SwitchedOutputs, BlockedFunctionalTestFailsWhileTheSwitchIsOff) {
+  const ContingencyId contingency = find_large_contingency();
+  const CommandResult result = execute(get_leader(), StartFunctionalTest{contingency});
+  run_for(50ms);
+  run_for(nodes[get_leader()].record.get_messages<TestOrder>().back().detected_at - get_now());
+  const EventRecord test{*result.test_event, get_now(),
+                         get_history().find_active_table(get_now())->image.id};
+  send_to_controllers(get_detector(test.id), EventNotice{test});
+  for (const FeederId feeder : list_targets(contingency)) {
+    confirm_trip(test, feeder, TripOutcome::blocked);
+  }
+  run_for(3s);
+  const CommandOutcome outcome =
+      get_history().find_command(result.command_id)->field_command->outcome;
+  EXPECT_EQ(outcome.state, CommandState::failed);
+  EXPECT_THAT(outcome.message, testing::HasSubstr("blocked"));
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 // The life cycle of a restoration, and the feeders that close only by name.
 
+#include "controller/commands/load_pickup.hpp"
 #include "controller/commands/pickup_bounds.hpp"
 #include "controller/commands/restoration_preview.hpp"
 #include "tests/controller/restoration_fixture.hpp"
@@ -57,6 +58,48 @@ TEST_F(RestorationCommands, ASelectionByMwClosesOnlyItsFeedersAndNoMoreLoadThanA
   for (const ShedFeeder& shed : preview.get_feeders()) {
     EXPECT_TRUE(selected.contains(shed.opening.feeder) || closed_mw + shed.load_mw > 39.6);
   }
+}
+
+TEST_F(RestorationCommands, PreviewDatesAnOpeningByItsTripAfterARestart) {
+  shed_manually();
+  const TimePoint shed_by = get_now();
+  restart_controllers_after(5s);
+  const auto view = get_view(get_follower());
+  const RestorationPreview preview(model, *view);
+  ASSERT_THAT(preview.get_feeders(), Not(IsEmpty()));
+  EXPECT_LT(preview.get_feeders().front().opening.opened_at, shed_by);
+}
+
+TEST_F(RestorationCommands, PreviewHasTheReportedLoadOfATripThatTheHistoryLacks) {
+  constexpr FeederId feeder = 3;
+  const auto load_mw = static_cast<float>(1.2 * model.feeders[feeder].load_mw);
+  open_feeder(feeder);
+  const TimePoint opened_at = get_now();
+  restart_controllers_after(1s);
+  for (int count = 0; count < 5; ++count) {
+    report_opening(feeder, OpeningCause::trip, opened_at, no_opening_id, load_mw);
+  }
+  const auto view = get_view(get_follower());
+  const RestorationPreview preview(model, *view);
+  ASSERT_THAT(preview.get_feeders(), SizeIs(1));
+  EXPECT_NEAR(preview.get_feeders().front().load_mw, load_mw, 0.001);
+  EXPECT_EQ(preview.get_feeders().front().opening.cause, std::nullopt);
+}
+
+TEST_F(RestorationCommands, PreviewSkipsAFeederWhoseColdLoadPickupNeedsForce) {
+  const FeederId feeder = shed_manually().front();
+  const TimePoint opened_at = get_now() - 3s;
+  run_for(30s);
+  const double max_mw = compute_max_feeder_pickup_mw(model, *get_view(0)->grid_snapshot);
+  report_opening(feeder, OpeningCause::trip, opened_at, no_opening_id,
+                 static_cast<float>(0.9 * max_mw));
+  run_for(4s);
+  const auto view = get_view(get_follower());
+  const RestorationPreview preview(model, *view);
+  for (const ShedFeeder& shed : preview.get_feeders()) {
+    EXPECT_EQ(shed.obstacle == CloseObstacle::needs_force, shed.opening.feeder == feeder);
+  }
+  EXPECT_THAT(restore_feeders().oversized_feeders, ElementsAre(feeder));
 }
 
 TEST_F(RestorationCommands, SelectingAnUnprovenFeederIsNoConfirmation) {

@@ -75,6 +75,17 @@ TEST_F(DetectorTest, ReportOfAUnitNamesTheLineThatHasJustTrippedIt) {
   EXPECT_EQ(trip(1).commanded_by, line.id);
 }
 
+TEST_F(DetectorTest, ReportOfAUnitNamesNoLineWhoseTripWasBlocked) {
+  advance_to(13s);
+  TableImage image = make_unit_image(7, 1'000'000, 1);
+  image.header.output_switch = {TimePoint(10s), true};
+  deliver_image(image);
+  advance_to(14'500ms);
+  trip(0);
+  advance_to(now + 150ms);
+  EXPECT_FALSE(trip(1).commanded_by);
+}
+
 TEST_F(DetectorTest, ReportOfAUnitNamesTheEventOfItsOrderUntilThatHasEnded) {
   const EventId cause{2, 1};
   deliver(controller, BreakerOrder{.issued_at = TimePoint(now),

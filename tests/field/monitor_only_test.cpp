@@ -126,8 +126,41 @@ TEST_F(MonitorOnlyTest, ABlockedStageTripsAfterTheReleaseOnlyOnANewMeasurement) 
   deliver_switch(7, released);
   advance_to(now + 40ms);
   EXPECT_THAT(take_commands(), IsEmpty());
-  report_frequency_for(48.94F, 100ms);
+  report_frequency_for(48.94F, 150ms);
   EXPECT_THAT(take_commands(), ElementsAre("9 underfrequency 0 none"));
+}
+
+TEST_F(MonitorOnlyTest, StagesPickUpInTurnAfterAReleaseAtALowFrequency) {
+  const std::vector<FeederConfig> feeders{{8, UnderfrequencyStage{49, 100ms}},
+                                          {9, UnderfrequencyStage{48.6F, 100ms}}};
+  TableImage provisioned = make_image(0, make_table(0));
+  provisioned.header.output_switch = blocked;
+  node =
+      std::make_unique<SubstationNode>(NodeId{Role::substation, 0}, layout, 0, feeders, provisioned,
+                                       StoredFiles{}, ClockReading{now, TimePoint(now)});
+  confirm_time();
+  report_frequency_for(49.05F, 200ms);
+  report_frequency_for(48.5F, 2600ms);
+  deliver_switch(8, released);
+  report_frequency_for(48.5F, 50ms);
+  EXPECT_THAT(take_commands(), IsEmpty());
+  report_frequency_for(48.5F, 400ms);
+  EXPECT_THAT(take_commands(), ElementsAre("8 underfrequency 0 none"));
+  report_frequency_for(48.5F, 100ms);
+  EXPECT_THAT(take_commands(), ElementsAre("9 underfrequency 0 none"));
+}
+
+TEST_F(MonitorOnlyTest, ProvisionedPositionSurvivesFilesThatLackIt) {
+  TableImage provisioned = make_image(0, make_table(0));
+  provisioned.header.output_switch = blocked;
+  node = std::make_unique<SubstationNode>(NodeId{Role::substation, 0}, layout, 0,
+                                          std::vector<FeederConfig>{{5}}, provisioned,
+                                          StoredFiles{}, ClockReading{now, TimePoint(now)});
+  confirm_time();
+  advance_to(now + 100ms);
+  finish_writes();
+  restart(disk);
+  EXPECT_FALSE(does_order_trip());
 }
 
 TEST_F(MonitorOnlyTest, IsConfirmedOnceDurableAndSurvivesARestartWithNoTable) {

@@ -40,6 +40,17 @@ def test_the_registers_reach_the_nodes(examples):
     assert not any(password in path.read_bytes() for path in files)
 
 
+@pytest.mark.parametrize(("options", "is_dated"), [([], False), (["--monitor-only"], True)])
+def test_only_a_monitor_only_position_has_the_time_of_init(examples, options, is_dated):
+    def provision_default_table():
+        assert run_init(examples, *options).returncode == 0
+        content = (examples / "deployment/nodes/substation-0/default_table.bin").read_bytes()
+        shutil.rmtree(examples / "deployment")
+        return content
+
+    assert (provision_default_table() != provision_default_table()) == is_dated
+
+
 def edit_file(path, old, new):
     path.write_text(path.read_text().replace(old, new))
 

@@ -41,6 +41,8 @@ def test_cut_off_controller_refuses_or_labels_its_answers(cluster):
     wait_until(lambda: "no_quorum" in cluster.check_rasctl("alarms", "list", "--controller", 0))
     assert "STALE DATA" in cluster.run_rasctl("alarms", "list", "--controller", "0").stderr
     wait_until(lambda: "no_quorum" not in cluster.check_rasctl("alarms", "list"))
+    confirmation = cluster.run_rasctl("monitor-only", "status", "--wait", "1", "--controller", "0")
+    assert confirmation.returncode != 0 and "has confirmed" not in confirmation.stdout
     cluster.run_step("heal")
     wait_until(lambda: cluster.read_api("/status")["is_caught_up"])
 

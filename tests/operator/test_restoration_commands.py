@@ -18,6 +18,14 @@ def wait_for_command(cluster, command, predicate):
     return wait_until(find_command)
 
 
+@pytest.mark.parametrize(
+    "member", ["feeders", "forced_feeders", "confirmed_openings", "expected_shed_revision"]
+)
+def test_a_null_selection_is_refused(cluster, member):
+    reply = cluster.send_request("POST", "/restorations", {member: None})
+    assert reply.status == 400 and member in reply.json["error"]
+
+
 def test_a_waiting_restoration_says_why_and_can_be_cancelled(cluster):
     close_count = len(cluster.list_operations(command="close"))
     cluster.trip_largest()

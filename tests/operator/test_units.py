@@ -28,9 +28,9 @@ def wait_until_armed(cluster, index):
     """Returns that unit of the plant, once it is the only one that the line's entry has."""
 
     def find_armed_unit():
-        units = list_units(cluster)
-        armed_units = [unit for unit in units if LINE in unit["contingencies"]]
-        return armed_units == [units[index]] and units[index]
+        entry_units = cluster.read_api("/matrix")["contingencies"][LINE]["units"]
+        unit = list_units(cluster)[index]
+        return entry_units == [unit["unit"]] and LINE in unit["contingencies"] and unit
 
     return wait_until(find_armed_unit)
 
@@ -61,6 +61,16 @@ def test_a_cost_and_an_inhibit_choose_the_unit(cluster, tmp_path):
     register.write_text(f"substation,unit,inhibited\n{PLANT},3,no\n")
     cluster.check_rasctl("import", "units", register)
     wait_until_armed(cluster, 2)
+
+
+def test_a_unit_that_only_a_pair_trips_is_shown_as_armed_for_both_lines(cluster):
+    def list_pair_only_units():
+        rows = cluster.read_api("/matrix")["contingencies"]
+        single_units = {unit for row in rows for unit in row["units"]}
+        units = [unit for unit in list_units(cluster) if unit["unit"] not in single_units]
+        return [unit for unit in units if len(unit["contingencies"]) >= 2]
+
+    assert LINE in wait_until(list_pair_only_units)[0]["contingencies"]
 
 
 def test_every_view_shows_the_replacement_of_a_jammed_unit(cluster, tmp_path):

@@ -195,6 +195,15 @@ TEST(UnitRule, PairTripsItsUnitsInEitherOrderAndShedsForThem) {
   EXPECT_EQ(compute_level(lone_pair, {line_b, line_a}), 300);
 }
 
+TEST(UnitRule, FunctionalTestOfEitherLineReachesTheUnitsOfTheirPair) {
+  const ArmingTable table = make_pair_unit_table();
+  for (const ContingencyId member : {line_a, line_b}) {
+    UnitSet units;
+    select_test_units(table.common, member, units);
+    EXPECT_THAT(units, ElementsAre(shared_unit, UnitId{9}));
+  }
+}
+
 TEST(UnitRule, PairWithADisarmedMemberTripsNoFurtherUnit) {
   ArmingTable table = make_pair_unit_table();
   table.common.contingencies[line_b].state = ContingencyState::disarmed;

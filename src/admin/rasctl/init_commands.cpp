@@ -15,7 +15,10 @@ struct InitArguments : SchemeFiles {
 void initialize_deployment(Session& session, const InitArguments& arguments) {
   auto [grid, settings] = load_scheme(arguments);
   DeploymentPlan plan = load_inventory(arguments.inventory_file, grid);
-  plan.output_switch.is_monitor_only = arguments.is_monitor_only;
+  // The time makes it outrank a release in data that is kept. Without the flag, that data decides.
+  if (arguments.is_monitor_only) {
+    plan.output_switch = {read_wall_clock(), true};
+  }
   const InitialCredentials credentials =
       provision_deployment(grid, settings, plan, arguments.output);
   session.may_have_changed_deployment = true;

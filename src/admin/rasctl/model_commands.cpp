@@ -270,6 +270,7 @@ void show_model_status(Session& session, const ModelArguments& arguments) {
 
 void provision_model(Session& session, const ModelArguments& arguments) {
   const FileDescriptor lock = lock_deployment(arguments.deployment);
+  session.get_connection().require_current_reads();
   check_deployment(session, arguments.deployment);
   const Json revision = fetch_revision(session);
   const GridModel grid = parse_revision_grid(revision);

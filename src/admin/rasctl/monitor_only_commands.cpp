@@ -12,11 +12,22 @@ struct SwitchArguments {
 /// Several tables and heartbeats.
 constexpr double default_change_timeout_s = 20;
 
+bool is_confirmed(const Json& state) {
+  return state.at("unconfirmed_substations").empty();
+}
+
+std::string describe_position(const Json& state) {
+  if (state.at("is_monitor_only") == true) {
+    return is_confirmed(state) ? "ON: every output is blocked"
+                               : "ON, but UNCONFIRMED: breakers may still open";
+  }
+  return is_confirmed(state) ? "off: the scheme operates breakers"
+                             : "off, but UNCONFIRMED: outputs may still be blocked";
+}
+
 void print_switch(const Json& state) {
   TextTable table;
-  table.add_row({"Monitor-only", state.at("is_monitor_only") == true
-                                     ? "ON: every output is blocked"
-                                     : "off: the scheme operates breakers"});
+  table.add_row({"Monitor-only", describe_position(state)});
   const Json& author = state.at("changed_by");
   table.add_row(
       {"Set", author.is_null()
@@ -38,17 +49,23 @@ void print_switch(const Json& state) {
   unconfirmed.print("Every substation has confirmed it.");
 }
 
-void show_switch(Session& session, const SwitchArguments& arguments) {
-  const auto is_confirmed = [](const Json& state) {
-    return state.at("unconfirmed_substations").empty();
-  };
-  const Json state = poll_until(
-      arguments.timeout_s, [&] { return session.get_connection().fetch_json("/monitor-only"); },
+/// Prints the state and returns it.
+Json wait_for_confirmations(Session& session, double timeout_s) {
+  Json state = poll_until(
+      timeout_s, [&] { return session.get_connection().fetch_json("/monitor-only"); },
       is_confirmed);
   session.print_result(state, print_switch);
-  if (arguments.timeout_s > 0 && !is_confirmed(state)) {
+  if (timeout_s > 0 && !is_confirmed(state)) {
     session.exit_status = ExitStatus::failure;
   }
+  return state;
+}
+
+void show_switch(Session& session, const SwitchArguments& arguments) {
+  if (arguments.timeout_s > 0) {
+    session.get_connection().require_current_reads();
+  }
+  wait_for_confirmations(session, arguments.timeout_s);
 }
 
 template <bool is_monitor_only>
@@ -60,7 +77,12 @@ void set_switch(Session& session, const SwitchArguments& arguments) {
   session.get_connection().send_json(
       "PUT", "/monitor-only",
       Json{{"is_monitor_only", is_monitor_only}, {"comment", arguments.comment}});
-  show_switch(session, arguments);
+  session.get_connection().require_current_reads();
+  if (wait_for_confirmations(session, arguments.timeout_s).at("is_monitor_only") !=
+      is_monitor_only) {
+    fmt::print(stderr, "error: another request has changed the switch since\n");
+    session.exit_status = ExitStatus::failure;
+  }
 }
 
 void add_wait_option(CLI::App& command, SwitchArguments& arguments) {

@@ -35,14 +35,20 @@ void print_status(Connection& connection, const Json& status) {
   }
   TextTable table;
   const bool is_armed = status.at("is_armed") == true;
-  table.add_row({"Scheme", status.value("is_monitor_only", Json()) == true
-                               ? fmt::format("MONITOR-ONLY: every output is blocked{}",
+  const bool is_monitor_only = status.value("is_monitor_only", Json()) == true;
+  const Json unconfirmed_count = status.value("monitor_only_unconfirmed_count", Json());
+  const bool is_unconfirmed = unconfirmed_count > 0;
+  table.add_row({"Scheme", is_monitor_only
+                               ? fmt::format("MONITOR-ONLY: {}{}",
+                                             is_unconfirmed ? "UNCONFIRMED, breakers may still open"
+                                                            : "every output is blocked",
                                              is_armed ? "" : "; NO CURRENT TABLE")
-                           : is_armed ? "armed"
-                                      : "NOT ARMED"});
-  if (const Json count = status.value("monitor_only_unconfirmed_count", Json()); count > 0) {
-    table.add_row(
-        {"Monitor-only switch", fmt::format("UNCONFIRMED by {} substations", count.dump())});
+                           : !is_armed      ? "NOT ARMED"
+                           : is_unconfirmed ? "armed; outputs may still be blocked"
+                                            : "armed"});
+  if (is_unconfirmed) {
+    table.add_row({"Monitor-only switch",
+                   fmt::format("UNCONFIRMED by {} substations", unconfirmed_count.dump())});
   }
   if (!active.is_null()) {
     table.add_row({status.value("is_monitor_only", Json()) == true ? "Contingencies, if released"

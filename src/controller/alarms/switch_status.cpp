@@ -29,7 +29,9 @@ void add_switch_alarm(const GridModel& model, const History& history, const Fiel
                   list_first_names(model, elements)),
       elements);
   // The next table carries the position, and the next heartbeat confirms it.
-  alarms.back().is_notice = now < history.get_output_switch().changed_at + timing::table_life;
+  alarms.back().is_notice =
+      !history.switch_changes.empty() &&
+      std::chrono::abs(now - history.switch_changes.back().attribution.time) < timing::table_life;
 }
 
 }  // namespace ras

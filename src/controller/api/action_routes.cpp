@@ -57,13 +57,14 @@ Json wait_for_outcome(const Context& context, std::uint64_t command_id, Duration
   return command;
 }
 
-/// An empty array is refused: without it, the restoration would cover every feeder.
+/// Null and an empty array are refused: without the member, the restoration would cover every
+/// feeder.
 Json read_feeder_array(const Request& request, const std::string& name,
                        std::size_t max_count = max_named_feeder_count) {
-  if (!request.has_member(name)) {
+  if (!request.body.contains(name)) {
     return Json::array();
   }
-  const Json& items = request.get_member(name);
+  const Json& items = request.body.at(name);
   if (!items.is_array() || items.empty() || items.size() > max_count) {
     throw InputError("{} must be an array of 1 to {} elements", name, max_count);
   }
@@ -267,7 +268,7 @@ Reply restore_feeders(Context& context, const Request& request) {
       .forced_feeders = read_feeder_set(context, request, "forced_feeders", max_named_feeder_count),
       .selected_feeders =
           read_feeder_set(context, request, "feeders", context.grid.feeders.size())};
-  if (request.has_member("expected_shed_revision")) {
+  if (request.body.contains("expected_shed_revision")) {
     restoration.expected_shed_revision = request.get_integer_member("expected_shed_revision");
   }
   if (restoration.zone && restoration.has_named_feeders()) {

@@ -31,6 +31,8 @@ Json convert_switch(const ControllerView& view) {
 }  // namespace
 
 Reply get_monitor_only(Context& /*context*/, const Request& request) {
+  // Until it has caught up, a controller has only the provisioned position.
+  request.get_history();
   return convert_switch(*request.view);
 }
 

@@ -31,7 +31,7 @@ std::string_view describe_obstacle(CloseObstacle obstacle) {
     case CloseObstacle::needs_confirmation:
       return "closes only on a confirmation: a crew may have opened it";
     default:
-      return "closes only if it is forced: its load exceeds a step";
+      return "closes only if it is forced: its pickup exceeds a step";
   }
 }
 
@@ -74,7 +74,7 @@ Reply list_shed_feeders(Context& context, const Request& request) {
 Reply preview_restoration(Context& context, const Request& request) {
   request.check_members({"load_mw", "zone", "feeders"});
   const std::optional<ZoneId> zone = find_zone_member(context, request);
-  const double max_mw = request.has_member("load_mw") ? get_load_member(request) : unlimited_mw;
+  const double max_mw = request.body.contains("load_mw") ? get_load_member(request) : unlimited_mw;
   const std::vector<FeederId> named_feeders =
       read_feeder_set(context, request, "feeders", context.grid.feeders.size());
   if (!named_feeders.empty() && (zone || request.has_member("load_mw"))) {

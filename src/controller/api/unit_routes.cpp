@@ -1,15 +1,18 @@
+#include <set>
+
 #include "controller/alarms/armed_load.hpp"
 #include "controller/alarms/unit_states.hpp"
 #include "controller/api/json_values.hpp"
 #include "controller/api/routes.hpp"
+#include "scheme/table/unit_rule.hpp"
 
 namespace ras::api {
 namespace {
 
-/// By unit: the contingencies whose single entries in the active table would trip it.
-std::map<UnitId, std::vector<ContingencyId>> list_arming_contingencies(Context& context,
-                                                                       const Request& request) {
-  std::map<UnitId, std::vector<ContingencyId>> contingencies;
+/// By unit: the contingencies that would trip it on the active table, alone or in a pair.
+std::map<UnitId, std::set<ContingencyId>> list_arming_contingencies(Context& context,
+                                                                    const Request& request) {
+  std::map<UnitId, std::set<ContingencyId>> contingencies;
   const TablePointer stored = request.get_history().find_active_table(request.view->status.time);
   if (!stored || !request.view->status.is_armed) {
     return contingencies;
@@ -22,9 +25,14 @@ std::map<UnitId, std::vector<ContingencyId>> list_arming_contingencies(Context& 
                          list_inactive_contingencies(*table->grid, computed, *request.view->field));
   for (ContingencyId id = 0; id < matrix.rows.size(); ++id) {
     for (const UnitId unit : armed.is_armed[id] ? matrix.rows[id].units : UnitSet{}) {
-      contingencies[unit].push_back(id);
+      contingencies[unit].insert(id);
     }
   }
+  visit_pair_units(computed.table.common, [&](ContingencyId member, UnitId unit) {
+    if (armed.is_armed[member]) {
+      contingencies[unit].insert(member);
+    }
+  });
   return contingencies;
 }
 

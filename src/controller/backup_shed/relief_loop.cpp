@@ -92,7 +92,8 @@ std::vector<RecentLoss> list_recent_losses(const EstimateContext& context, TimeP
 
 /// Null unless a version was within its life at the loss, and the scheme may shed for it.
 TablePointer find_bounding_table(const History& history, const RecentLoss& loss) {
-  if (history.is_monitor_only() || history.was_monitor_only(loss.time)) {
+  if (history.is_monitor_only() ||
+      (loss.event ? loss.event->is_monitor_only : history.was_monitor_only(loss.time))) {
     return nullptr;
   }
   if (loss.event && loss.event->entry.table.version != default_version) {

@@ -79,7 +79,12 @@ Shortfall measure_shortfall(const EstimateContext& context, Shortfall shortfall,
     }
     const FeederCommand& command = demand.commands.at(feeder);
     const bool was_selected = !has_other_targets || command.confirmation;
-    const double share = opening.has_failed() && was_selected     ? 1
+    // An order that was blocked is not replaced: the next one would be blocked too, and the orders
+    // would use up the feeders of the lowest priority.
+    const bool is_blocked_order = command.has_outcome(TripOutcome::blocked) &&
+                                  command.confirmation->cause != TripCause::table;
+    const double share = is_blocked_order                         ? 0
+                         : opening.has_failed() && was_selected   ? 1
                          : opening.state == OpeningState::unknown ? shares[feeder]
                                                                   : 0;
     const double measured_mw = context.estimator.breakers.get_load_mw(feeder);

@@ -249,7 +249,9 @@ UnitShortfall measure_unit_shortfall(const EstimateContext& context, const ShedD
   bool has_recent_failure = false;
   for (const auto& [unit, opening] : shortfall.openings) {
     const bool is_required = !opening.is_in_entry || demand.required_units.contains(unit);
-    if (opening.state == OpeningState::failed) {
+    // As for a feeder, an order that was blocked is not replaced.
+    if (opening.state == OpeningState::failed &&
+        (opening.is_in_entry || !opening.command.has_outcome(TripOutcome::blocked))) {
       shortfall.failed_units.push_back(unit);
       has_recent_failure |=
           is_required && now <= opening.command.issued_at + get_replacement_timeout();

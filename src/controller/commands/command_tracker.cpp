@@ -86,6 +86,27 @@ std::vector<FeederId> take_feeders_opened_later(const EstimateContext& context,
   return feeders;
 }
 
+/// Removes the feeders whose commands a substation has blocked. They have not failed.
+std::vector<FeederId> take_blocked_feeders(const ShedDemand& demand, CommandOutcome& outcome) {
+  std::vector<FeederId> feeders;
+  for (const auto& [feeder, command] : demand.commands) {
+    if (command.has_outcome(TripOutcome::blocked)) {
+      feeders.push_back(feeder);
+    }
+  }
+  outcome.failed_feeders = subtract_feeders(outcome.failed_feeders, feeders);
+  outcome.unconfirmed_feeders = subtract_feeders(outcome.unconfirmed_feeders, feeders);
+  return feeders;
+}
+
+bool has_blocked_trip(const StoredEvent& event) {
+  const auto is_blocked = [](const StoredTrip& stored) {
+    return stored.trip.outcome == TripOutcome::blocked;
+  };
+  return std::ranges::any_of(event.trips, is_blocked) ||
+         std::ranges::any_of(event.unit_trips, is_blocked);
+}
+
 /// Whether only telemetry shows an opening so far, which an event may have caused.
 bool awaits_confirmation(const ShedDemand& demand, const ShedAccount& account, TimePoint now) {
   return std::ranges::any_of(account.opened_feeders, [&](FeederId feeder) {
@@ -159,6 +180,7 @@ CommandOutcome CommandTracker::assess_manual_shed(
   outcome.failed_feeders = unite_feeders(outcome.failed_feeders, opened_later);
   outcome.jammed_feeders = unite_feeders(outcome.jammed_feeders,
                                          intersect_feeders(recorded.jammed_feeders, opened_later));
+  const std::vector<FeederId> blocked_feeders = take_blocked_feeders(demand, outcome);
   if (recorded.state != CommandState::in_progress &&
       outcome.operated_feeders == recorded.operated_feeders) {
     outcome.actual_mw = recorded.actual_mw;
@@ -178,6 +200,9 @@ CommandOutcome CommandTracker::assess_manual_shed(
     outcome.state = classify_failure(outcome);
     outcome.message = fmt::format("{:.1f} of {:.1f} MW is known to be shed", account.opened_mw,
                                   demand.required_mw);
+    if (!blocked_feeders.empty()) {
+      outcome.message += fmt::format("; monitor-only blocked {} feeders", blocked_feeders.size());
+    }
   }
   return outcome;
 }
@@ -255,12 +280,17 @@ CommandOutcome CommandTracker::assess_functional_test(const OperatorAction& acti
     faults.emplace_back("an opening at one end of the line would not be detected");
   }
   std::ranges::copy(detection.input_faults, std::back_inserter(faults));
+  const bool is_blocked = event && (event->is_monitor_only || has_blocked_trip(*event));
+  const bool is_block_expected = is_blocked && history.was_monitor_only(event->record.detected_at);
+  if (is_blocked && !is_block_expected) {
+    faults.emplace_back("the switch is off, but substations have blocked the test commands");
+  }
   outcome.state = faults.empty() ? CommandState::completed : CommandState::failed;
   if (unconfirmed_count > 0) {
     outcome.state = faults.empty() ? CommandState::unconfirmed : outcome.state;
     faults.push_back(fmt::format("{} targets are not heard", unconfirmed_count));
   }
-  if (event && event->is_monitor_only) {
+  if (is_block_expected) {
     faults.emplace_back("monitor-only has blocked the test commands at the substations");
   }
   outcome.message = fmt::format("{}", fmt::join(faults, "; "));

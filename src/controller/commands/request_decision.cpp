@@ -154,6 +154,12 @@ CommandResult decide_request(
   if (!active || now > active->image.id.snapshot_time + timing::table_life) {
     return refuse("no version is active");
   }
+  // A substation blocks, or drops, an order that was issued before it received the release.
+  if (!is_test && !is_monitor_only && active->image.header.output_switch.is_monitor_only) {
+    return refuse(
+        "the release of the outputs has not reached the substations; repeat the request once the "
+        "next table is active");
+  }
   CommandResult result =
       is_test ? decide_functional_test(context, now)
       : shed != nullptr

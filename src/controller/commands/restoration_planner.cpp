@@ -207,6 +207,7 @@ void RestorationPlanner::limit_to_pickup_step(const Owners& pending,
                                               GridSnapshot& snapshot) {
   std::vector<double> load_mw = estimator_.estimate_loads_mw(snapshot);
   pickup_bounds_.raise_to_bounds(context_, add_reported_loads(snapshot), load_mw);
+  pickup_bounds_mw_ = std::make_shared<const std::vector<double>>(load_mw);
   std::map<FeederId, TimePoint> possible_closes;
   for (const auto& [feeder, listing] : unconfirmed_) {
     possible_closes[feeder] = listing.activation_time + timing::table_period;

@@ -69,6 +69,10 @@ class RestorationPlanner {
   bool has_pending_feeders(TimePoint now) const { return !list_pending_feeders(now).empty(); }
   /// Why the latest snapshot closes none of the restoration's feeders; empty if it closes some.
   std::string describe_hold(const FieldCommand& command, TimePoint now) const;
+  /// By feeder: the pickup that the latest snapshot has assumed. Null before the first.
+  const std::shared_ptr<const std::vector<double>>& get_pickup_bounds_mw() const {
+    return pickup_bounds_mw_;
+  }
   /// Call after the context's model has changed.
   void adopt_model();
 
@@ -93,6 +97,7 @@ class RestorationPlanner {
   DetailsCache& details_cache_;
   RecloseEstimator estimator_;
   PickupBounds pickup_bounds_;
+  std::shared_ptr<const std::vector<double>> pickup_bounds_mw_;
   /// Whether the latest snapshot was found to have no lost element.
   bool is_grid_intact_ = false;
   /// The feeders that a table has listed and whose position since then is unknown.

@@ -41,6 +41,12 @@ std::set<FeederId> list_ordered_feeders(const History& history) {
   return feeders;
 }
 
+double get_pickup_bound_mw(const ControllerView& view, FeederId feeder) {
+  return view.pickup_bounds_mw && feeder < view.pickup_bounds_mw->size()
+             ? (*view.pickup_bounds_mw)[feeder]
+             : 0;
+}
+
 }  // namespace
 
 RestorationPreview::RestorationPreview(const GridModel& model, const ControllerView& view)
@@ -71,7 +77,7 @@ RestorationPreview::RestorationPreview(const GridModel& model, const ControllerV
     } else if (std::ranges::binary_search(view.unproven_openings, feeder, {},
                                           &BreakerOpening::feeder)) {
       shed.obstacle = CloseObstacle::needs_confirmation;
-    } else if (shed.load_mw >= max_feeder_mw) {
+    } else if (std::max(shed.load_mw, get_pickup_bound_mw(view, feeder)) >= max_feeder_mw) {
       shed.obstacle = CloseObstacle::needs_force;
     }
   }

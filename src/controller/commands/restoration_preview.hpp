@@ -14,7 +14,7 @@ enum class CloseObstacle : std::uint8_t {
   /// Another restoration is still to close it.
   ordered,
   needs_confirmation,
-  /// Its load alone exceeds any step.
+  /// Its cold-load pickup alone exceeds any step.
   needs_force,
 };
 inline constexpr std::array<std::string_view, 5> close_obstacle_names = {

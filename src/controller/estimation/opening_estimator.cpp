@@ -114,6 +114,16 @@ std::vector<Opening> OpeningEstimator::list_openings(
     if (expected != nullptr) {
       opening.cause = expected->cause;
       opening.event = expected->event;
+      continue;
+    }
+    // The ledger can have an opening from a heartbeat, with no record of its trip.
+    if (command.confirmation->commanded_at == TimePoint{}) {
+      opening.cause.reset();
+    }
+    // The first sample after a restart or a silence can arrive at any time after the trip.
+    if (opening.opened_at > command.expires_at + timing::breaker_time &&
+        get_point(feeder).reclosed_at < command.issued_at) {
+      opening.opened_at = command.issued_at;
     }
   }
   refute_false_contacts(openings);

@@ -11,7 +11,7 @@ namespace ras {
 /// node can block or release the others.
 class SwitchRecovery {
  public:
-  using Context = ContextOf<uses::State, uses::Consensus>;
+  using Context = ContextOf<uses::State, uses::Consensus, uses::Upgrade>;
 
   explicit SwitchRecovery(const Context& context) : context_(context) {}
 

@@ -123,10 +123,19 @@ TablePointer History::find_newest_table() const {
 }
 
 bool History::was_monitor_only(TimePoint time) const {
-  const auto later = std::ranges::upper_bound(
-      switch_changes, time, {},
-      [](const SwitchChange& change) { return change.position.changed_at; });
-  return later != switch_changes.begin() && std::prev(later)->position.is_monitor_only;
+  if (switch_changes.empty()) {
+    return false;
+  }
+  // A fast clock can have dated a change. It is in force from its commit, and for any table that
+  // carries it.
+  const TablePointer active = find_active_table(time);
+  for (const auto& [position, attribution] : switch_changes | std::views::reverse) {
+    if (std::min(position.changed_at, attribution.time) <= time ||
+        (active && position <= active->image.header.output_switch)) {
+      return position.is_monitor_only;
+    }
+  }
+  return false;
 }
 
 Version History::get_newest_version() const {

@@ -7,6 +7,19 @@
 #include "controller/state/model_history.hpp"
 
 namespace ras {
+namespace {
+
+/// Another provisioning changes this controller's files, and a replay of the log must not depend on
+/// them. So the position in the first version's header replaces the provisioned one.
+void replace_provisioned_switch(const OutputSwitch& position, std::vector<SwitchChange>& changes) {
+  std::erase_if(changes,
+                [](const SwitchChange& change) { return change.attribution.user.empty(); });
+  if (changes.empty() && position != OutputSwitch{}) {
+    changes.push_back({position});
+  }
+}
+
+}  // namespace
 
 ReplicatedState::ReplicatedState(const GridModel& model, Settings initial_settings,
                                  TablePointer provisioned_default, const RetentionLimits& limits)
@@ -69,6 +82,8 @@ void ReplicatedState::apply(const CommitTable& command, StateChanges& changes) {
     if (previous) {
       revise_contradicted_versions(previous->image.id.snapshot_time);
       adopt_used_reports(previous->image.id.snapshot_time, changes);
+    } else {
+      replace_provisioned_switch(command.table.image.header.output_switch, history_.switch_changes);
     }
   }
 }

@@ -73,6 +73,21 @@ std::vector<StoredTrip> merge_trips(const std::vector<StoredTrip>& known,
   return merged;
 }
 
+/// The committed position only predicts the substations' positions. Their records decide: an event
+/// is monitor-only if none of its commands was sent.
+bool derive_monitor_only(const StoredEvent& event) {
+  bool is_blocked = event.is_monitor_only;
+  for (const auto* const trips : {&event.trips, &event.unit_trips}) {
+    for (const auto& [trip, is_inferred] : *trips) {
+      if (!is_inferred && trip.outcome != TripOutcome::blocked) {
+        return false;
+      }
+      is_blocked |= trip.outcome == TripOutcome::blocked;
+    }
+  }
+  return is_blocked;
+}
+
 bool contains_trip(const std::vector<TripRecord>& trips, const TripRecord& trip) {
   return std::ranges::binary_search(trips, get_trip_key(trip), {}, get_trip_key);
 }
@@ -391,6 +406,7 @@ void ReplicatedState::store_event_trips(const EventId& event, std::span<StoredTr
   updated.trips = merge_trips(known->trips, {trips.begin(), first_unit}, updated, changes.trips);
   updated.unit_trips =
       merge_trips(known->unit_trips, {first_unit, trips.end()}, updated, changes.trips);
+  updated.is_monitor_only = derive_monitor_only(updated);
   if (!updated.selections.empty()) {
     updated.used_version = find_stated_version(updated);
   }

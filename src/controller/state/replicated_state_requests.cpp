@@ -240,7 +240,11 @@ std::string ReplicatedState::execute_request(const CommitOperatorRequest& comman
 void ReplicatedState::set_output_switch(const SetMonitorOnly& change,
                                         const CommitOperatorRequest& command,
                                         CommandResult& result) {
-  const OutputSwitch present = history_.get_output_switch();
+  auto& changes = history_.switch_changes;
+  // Before the first version, a position with no user is from this controller's own files.
+  const bool is_from_log = history_.get_newest_version() != default_version ||
+                           (!changes.empty() && !changes.back().attribution.user.empty());
+  const OutputSwitch present = is_from_log ? history_.get_output_switch() : OutputSwitch{};
   const OutputSwitch position{
       change.recovered_change_at.value_or(std::max(command.decided_at, present.changed_at + 1us)),
       change.is_monitor_only};
@@ -248,7 +252,6 @@ void ReplicatedState::set_output_switch(const SetMonitorOnly& change,
     result = {CommandStatus::refused, "the monitor-only switch has been set since"};
     return;
   }
-  auto& changes = history_.switch_changes;
   changes.push_back({position, command.request.attribution});
   if (changes.size() > max_switch_change_count) {
     changes.erase(changes.begin());

@@ -159,6 +159,8 @@ struct ControllerView {
   /// Unlike shed_feeders, it depends on no telemetry. Never null.
   std::shared_ptr<const std::vector<ActuatorId>> unclosed_actuators =
       std::make_shared<const std::vector<ActuatorId>>();
+  /// See RestorationPlanner::get_pickup_bounds_mw.
+  std::shared_ptr<const std::vector<double>> pickup_bounds_mw;
 };
 
 }  // namespace ras

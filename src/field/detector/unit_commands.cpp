@@ -20,6 +20,19 @@ bool is_tripped_by(const CommonSection& common, const EventPrefix& prefix, Conti
   return is_commanded_loss(common, members, extent.relieved_count, id);
 }
 
+/// A substation applies the switch on a table's arrival, so the latest arrival before the event
+/// decides, and not the event's own table.
+bool was_blocked(const EventRecord& event, const CachedTable& event_table,
+                 const TableStore& tables) {
+  OutputSwitch position = event_table.header.output_switch;
+  for (const auto& [id, table] : tables.get_tables()) {
+    if (table.received_at <= event.detected_at) {
+      position = std::max(position, table.header.output_switch);
+    }
+  }
+  return position.is_monitor_only;
+}
+
 }  // namespace
 
 void UnitCommands::add_order(const BreakerOrder& order, TimePoint now) {
@@ -50,7 +63,8 @@ std::optional<EventId> UnitCommands::find_cause(const EventRecord& report, const
     }
     const EventPrefix prefix = events.find_prefix(earlier);
     if (const CachedTable* const table = tables.find(prefix.table);
-        table != nullptr && is_tripped_by(table->content->common, prefix, id)) {
+        table != nullptr && is_tripped_by(table->content->common, prefix, id) &&
+        !was_blocked(earlier, *table, tables)) {
       return earlier.id;
     }
   }

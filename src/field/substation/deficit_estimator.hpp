@@ -31,6 +31,8 @@ class DeficitEstimator {
   /// Returns the load that the whole grid must shed now, or 0. It assumes that this is shed, and
   /// measures again from the samples that show the effect.
   std::int32_t estimate_deficit_kw(const PointSample& frequency, Duration time);
+  /// The last shed was not executed, so the fall since then does not measure its effect.
+  void discard_last_shed() { last_shed_.reset(); }
 
  private:
   struct Sample {

@@ -19,6 +19,11 @@ class FrequencyLoop {
 
   /// Returns whether the loop has called for a shed, even one that rounds to no feeder here.
   bool shed_deficit(const PointSample& frequency, TimePoint received_at, TimePoint now);
+  /// Call at a release of the outputs: the earlier sheds of this excursion were blocked.
+  void discard_sheds() {
+    estimator_.discard_last_shed();
+    carry_kw_ = deficit_sum_kw_ = 0;
+  }
 
  private:
   void add_reported_losses(TimePoint now);

@@ -42,7 +42,11 @@ SubstationNode::SubstationNode(NodeId self, SchemeLayout layout, ZoneId zone,
   }
   assign_write_slot(journal_.get_file_state());
   set_alarm(FieldAlarm::disk_failure, !journal_.load_file(stored.journal, clocks.wall));
-  outputs_.adopt_switch(std::max(initial_switch_, journal_.get_durable_switch()));
+  outputs_.adopt_switch(journal_.get_durable_switch());
+  // Another provisioning replaces the files that initial_switch_ was read from.
+  if (outputs_.adopt_switch(initial_switch_)) {
+    journal_.set_output_switch(initial_switch_, clocks.wall);
+  }
   breakers_.restore_openings(journal_.get_stored_openings());
   exemption_reporter_.restore_dropped(journal_.get_dropped_exemptions());
   units_.restore_openings(journal_.get_stored_unit_openings());
@@ -67,10 +71,9 @@ void SubstationNode::adopt_output_switch(const OutputSwitch& position, TimePoint
   if (was_blocking && !outputs_.is_blocking()) {
     unblocked_at_ = clock_.get_monotonic(now);
     discard_blocked_trips(now);
-    // A stage that was blocked trips only if the frequency is measured below its setting again.
-    for (const FeederId feeder : breakers_.get_feeders()) {
-      underfrequency_relay_.rearm_stage(feeder);
-    }
+    // The delays of the blocked stages have expired, so all of them would trip at the next sample.
+    underfrequency_relay_.reset_stages();
+    frequency_loop_.discard_sheds();
   }
 }
 

@@ -125,6 +125,13 @@ void UnderfrequencyRelay::rearm_stage(FeederId feeder) {
   }
 }
 
+void UnderfrequencyRelay::reset_stages() {
+  previous_.is_valid = false;
+  for (Element& element : elements_) {
+    element = {element.feeder, element.stage, element.allows_slow_scan};
+  }
+}
+
 std::optional<Duration> UnderfrequencyRelay::find_trip_time(FeederId feeder) const {
   const auto element = std::ranges::find(elements_, feeder, &Element::feeder);
   if (element == elements_.end() || !element->below_since || element->has_operated) {

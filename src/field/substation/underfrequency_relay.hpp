@@ -26,6 +26,8 @@ class UnderfrequencyRelay {
   std::vector<FeederId> take_due_feeders(Duration now);
   /// The feeder's breaker has not opened, so its stage may operate again in this excursion.
   void rearm_stage(FeederId feeder);
+  /// Discards every pickup. The stages pick up in turn from the next measurement, as at a start.
+  void reset_stages();
   /// When the feeder's stage will operate, if it has picked up and the frequency stays low.
   std::optional<Duration> find_trip_time(FeederId feeder) const;
   std::optional<Duration> find_deadline() const;

@@ -616,6 +616,11 @@ void select_units(const CommonSection& common, std::span<const ContingencyId> co
 
 void select_test_units(const CommonSection& common, ContingencyId contingency, UnitSet& out) {
   ActiveSet(common, {&contingency, 1}, true).list_units(out);
+  visit_pair_units(common, [&](ContingencyId member, UnitId unit) {
+    if (member == contingency && !std::ranges::binary_search(out, unit)) {
+      out.insert(std::ranges::lower_bound(out, unit), unit);
+    }
+  });
 }
 
 bool has_withheld_units(const CommonSection& common, std::span<const ContingencyId> contingencies) {

@@ -35,6 +35,23 @@ std::uint64_t sum_commanded_supply(const CommonSection& common,
 /// can be earlier and still in flight, so a substation then waits for them.
 bool is_near_cap(const CommonSection& common, std::span<const ContingencyId> events);
 
+/// Calls visit(member, unit) for both members of each pair of armed lines, with each of its units.
+template <typename Visitor>
+void visit_pair_units(const CommonSection& common, const Visitor& visit) {
+  for (ContingencyId id = 0; id < common.contingencies.size(); ++id) {
+    for (const auto& [partner, indices] : common.contingencies[id].pair_units) {
+      if (common.contingencies[id].state != ContingencyState::armed ||
+          common.contingencies[partner].state != ContingencyState::armed) {
+        continue;
+      }
+      for (const std::uint32_t index : indices) {
+        visit(id, common.units[index].unit);
+        visit(partner, common.units[index].unit);
+      }
+    }
+  }
+}
+
 /// The union of the units of some events, and of their pairs. The order of the events is
 /// irrelevant.
 class UnitSelection {

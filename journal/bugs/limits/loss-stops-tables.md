@@ -25,6 +25,8 @@ Each was run once, on a loaded host, with no deadline. They leave 35, 17, 27 and
 
 **Rejected.** Stopping at the table's deadline would make followers disagree with the leader, and cost a starved host its triples for no gain.
 
+On real processes and a shared host, the longest gap was 5.0 and 7.0 s in two runs, and 13.4 s in one under `perf` at a load of 200. A third of that run's calculation was the search for surplus margins, which an overdue table now omits for triples.
+
 **What remains.** Sets whose members all have an operator's cap are checked without a limit, since nothing in the field enforces a cap.
 
 **Tests.** `ShedLimitsTest.TableThatRunsOutOfWorkLeavesItsTriplesToTheStormBudget`, `ShedLimitsTest.CapsHoldForTriplesAfterTheWorkHasRunOut` and `Tables.CalculationThatIsSlowEverywhereChangesTheLeaderOnlyOnce`.

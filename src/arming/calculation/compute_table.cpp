@@ -152,6 +152,10 @@ class TableCalculation {
     ShedLimits present_limits = limits_;
     present_limits.surplus_mw = safe_surplus_mw;
     if (options_.format_level >= FormatLevel::level_2 && options_.includes_combinations) {
+      // The triples' margins can take a third of the time, and the storm budget does without them.
+      if (options_.overdue_token.stop_requested()) {
+        proof.remaining_work_count = 0;
+      }
       computed.table.common.storm.margins =
           compute_surplus_margins(draft, present_limits, proof, options_.thread_count);
     }

@@ -63,6 +63,7 @@ std::array<LowMargins, ContingencySet::max_size> find_low_margins(const DraftTab
 std::uint32_t list_exceptions(const ShedOrder& order, const LowMargins& found,
                               std::uint32_t max_margin, std::vector<Term>& exceptions) {
   std::vector<Term> sets;
+  sets.reserve(found.margins_mw.size());
   for (const auto& [set, margin_mw] : found.margins_mw) {
     sets.push_back({set, order.round_down_to_units(std::max(0.0, margin_mw))});
   }

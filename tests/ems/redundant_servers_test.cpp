@@ -194,6 +194,7 @@ TEST_F(EmsTest, ServerWithNoGoodMeasurementYieldsAfterTwoPeriods) {
 }
 
 TEST_F(EmsTest, RefusedInterrogationIsReportedAndRepeated) {
+  mocks[1].is_reachable = false;
   mocks[0].is_refusing = true;
   run_for(1s);
   EXPECT_THAT(servers.make_report(now).status.servers[0].fault,
@@ -208,6 +209,34 @@ TEST_F(EmsTest, TruncatedObjectClosesTheConnection) {
   mocks[0].send_asdu(13, {1, 0, 0, 0});
   run_for(1s);
   EXPECT_THAT(close_reasons, ElementsAre("ASDU size does not match its object count"));
+  EXPECT_EQ(read_sample().value, -40);
+}
+
+TEST_F(EmsTest, ServerWithNoCompletePointYieldsAfterTwoPeriods) {
+  mocks[0].is_refusing = mocks[0].is_drifting = true;
+  run_for(2500ms);
+  ASSERT_THAT(servers.make_report(now).samples, testing::SizeIs(1));
+  EXPECT_EQ(read_sample().value, -40);
+}
+
+TEST_F(EmsTest, FailoverDoesNotPassOffTheValuesOfTwoLateServers) {
+  run_for(5s);
+  for (int step = 0; step < 300; ++step) {
+    for (MockServer& mock : mocks) {
+      if (step % 10 == 0 && mock.link.is_started()) {
+        mock.send_asdu(36, append_time_tag(make_float_object(1, 5), now - 4s));
+      }
+    }
+    run_for(100ms);
+    ASSERT_EQ(servers.make_report(now).status.good_count, 0) << step;
+  }
+  EXPECT_THAT(close_reasons, testing::Not(IsEmpty()));
+}
+
+TEST_F(EmsTest, TimelyStandbyOfALateServerIsBelievedWithinThreePeriods) {
+  run_for(5s);
+  mocks[0].send_asdu(36, append_time_tag(make_float_object(1, 5), now - 4s));
+  run_for(3400ms);
   EXPECT_EQ(read_sample().value, -40);
 }
 

@@ -399,9 +399,10 @@ void TelemetryStore::store_sample(const PointSample& sample, bool is_from_ems, T
   }
   record.received_at = now;
   record.is_from_ems = is_from_ems;
-  // The EMS says nothing about whether a node is heard.
+  // The EMS says nothing about whether a node is heard, and repeats a bad value without its source.
   if (sample.point.kind != PointKind::contingency &&
-      (!is_from_ems || model_->substations[record.substation].is_ems_only)) {
+      (!is_from_ems || (model_->substations[record.substation].is_ems_only && sample.is_valid &&
+                        std::isfinite(sample.value)))) {
     heard_at_[record.substation] = now;
     if (sample.measured_at > record.measured_at &&
         std::chrono::abs(now - std::exchange(updated_at_[record.substation], now)) >
@@ -676,7 +677,10 @@ std::vector<PointState> TelemetryStore::screen_points(PointKind kind, TimePoint 
           element);
     }
     // A unit follows every change of the grid within seconds, so its last value soon misleads.
-    const bool is_trusted = !fault && !(is_silent && kind == PointKind::generator);
+    const bool is_replaced_by_ems =
+        record.is_from_ems && !model_->substations[record.substation].is_ems_only;
+    const bool is_trusted =
+        !fault && !(is_silent && kind == PointKind::generator && !is_replaced_by_ems);
     states.push_back(
         {record.is_closed ? record.value : 0, record.is_closed, is_trusted,
          fault == ArmingAlarmKind::telemetry_spike ? record.suspect_value : std::nullopt});

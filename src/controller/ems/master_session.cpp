@@ -23,6 +23,11 @@ MasterSession::MasterSession(const Config& config, Duration now)
 
 void MasterSession::start_transfer(Duration now) {
   link_.start_transfer(now);
+  progressed_at_ = now;
+}
+
+std::optional<Duration> MasterSession::get_failure_time() const {
+  return values_.has_samples() ? values_.get_failure_time() : progressed_at_;
 }
 
 void MasterSession::receive_bytes(ByteView bytes, Duration now, TimePoint wall) {
@@ -50,6 +55,7 @@ void MasterSession::handle_asdu(const iec104::Asdu& asdu, Duration now, TimePoin
     }
     if (interrogation_ && asdu.header.cause == Cause::station_interrogation) {
       interrogation_->expires_at = now + config_->link.confirmation_timeout;
+      progressed_at_ = now;
     }
   } else {
     link_.close_connection("ASDU size does not match its object count");

@@ -15,6 +15,9 @@ class MasterSession {
   MasterSession(const Config& config, Duration now);
 
   void start_transfer(Duration now);
+  void inherit_late_times(const PointValues& earlier, Duration now) {
+    values_.inherit_late_times(earlier, now);
+  }
   /// wall is the host's wall clock at now.
   void receive_bytes(ByteView bytes, Duration now, TimePoint wall);
   /// Returns what is to be sent. Call it after receive_bytes, and at least every 100 ms.
@@ -23,6 +26,9 @@ class MasterSession {
   const PointValues& get_values() const { return values_; }
   /// When the server's latest frame arrived; absent if none has.
   std::optional<Duration> get_receive_time() const { return received_at_; }
+  /// Since when the started transfer has had no usable point, and no answer to an interrogation
+  /// that could bring one. Absent if it has a good measurement and a complete point.
+  std::optional<Duration> get_failure_time() const;
   /// The common addresses whose latest interrogation was refused.
   const std::set<std::uint16_t>& get_refused_addresses() const { return refused_addresses_; }
   /// Once set, the caller must close the connection.
@@ -44,6 +50,8 @@ class MasterSession {
   iec104::LinkSession link_;
   PointValues values_;
   std::optional<Duration> received_at_;
+  /// The start of the transfer, or the latest value in answer to an interrogation.
+  Duration progressed_at_{};
   /// Of the next round, which interrogates each common address in turn.
   Duration round_due_at_{};
   /// Of a further round that replaces late values.

@@ -1,5 +1,6 @@
 #include "controller/ems/point_values.hpp"
 
+#include <algorithm>
 #include <cmath>
 #include <ctime>
 #include <limits>
@@ -17,16 +18,29 @@ std::uint64_t make_address_key(std::uint16_t common_address, iec104::ObjectAddre
   return std::uint64_t{common_address} << 32U | address;
 }
 
-TimePoint convert_time_tag(const iec104::TimeTag& tag, TimeTagZone zone) {
+std::chrono::seconds get_utc_offset(TimePoint time) {
+  const std::time_t seconds = time.time_since_epoch() / 1s;
+  std::tm fields{};
+  localtime_r(&seconds, &fields);
+  return std::chrono::seconds(fields.tm_gmtoff);
+}
+
+TimePoint convert_time_tag(const iec104::TimeTag& tag, TimeTagZone zone, TimePoint wall) {
   const TimePoint as_utc(tag.time.time_since_epoch());
   if (zone == TimeTagZone::utc) {
     return as_utc;
   }
+  if (!tag.is_summer_time) {
+    // Many servers never set the bit, so the tag alone is ambiguous in the repeated hour. The two
+    // offsets differ only within a minute of a change of the clocks.
+    return std::ranges::min(
+        {as_utc - get_utc_offset(wall - 60s), as_utc - get_utc_offset(wall + 60s)}, {},
+        [&](TimePoint time) { return std::chrono::abs(wall - time); });
+  }
   const std::time_t seconds = as_utc.time_since_epoch() / 1s;
   std::tm fields{};
   gmtime_r(&seconds, &fields);
-  // Many servers never set the summer time bit.
-  fields.tm_isdst = tag.is_summer_time ? 1 : -1;
+  fields.tm_isdst = 1;
   return as_utc + std::chrono::seconds(std::mktime(&fields) - seconds);
 }
 
@@ -69,7 +83,7 @@ void PointValues::store_object(std::uint16_t common_address, const iec104::Monit
   }
   Value& value = values_[entry->second];
   if (object.time_tag && config_->time_tag_zone != TimeTagZone::ignored) {
-    const Duration age = wall - convert_time_tag(*object.time_tag, config_->time_tag_zone);
+    const Duration age = wall - convert_time_tag(*object.time_tag, config_->time_tag_zone, wall);
     value.late_until = {};
     if (age < -EmsParameters::max_clock_error ||
         age > config_->max_delay + EmsParameters::max_clock_error) {
@@ -88,6 +102,22 @@ void PointValues::store_object(std::uint16_t common_address, const iec104::Monit
         good_measurement_count_ > 0 ? std::nullopt : std::optional(failed_at_.value_or(now));
   }
   value = {value.is_position, true, is_good, number, value.late_until};
+}
+
+void PointValues::inherit_late_times(const PointValues& earlier, Duration now) {
+  for (std::size_t index = 0; index < values_.size(); ++index) {
+    if (const Duration late_until = earlier.values_[index].late_until; late_until > now) {
+      values_[index].late_until = late_until;
+      refresh_at_ = std::max(refresh_at_.value_or(now), late_until);
+    }
+  }
+}
+
+bool PointValues::has_samples() const {
+  return std::ranges::any_of(point_indices_, [&](const auto& indices) {
+    return values_[indices.first].is_received &&
+           (!indices.second || values_[*indices.second].is_received);
+  });
 }
 
 std::vector<PointSample> PointValues::list_samples() const {

@@ -19,6 +19,12 @@ class PointValues {
   void store_object(std::uint16_t common_address, const iec104::MonitorObject& object, Duration now,
                     TimePoint wall);
 
+  /// The values that are late in earlier, which has the same config, are late here too: the cause
+  /// of a backlog can be common to both servers, and outlasts a connection.
+  void inherit_late_times(const PointValues& earlier, Duration now);
+
+  /// Whether list_samples has any.
+  bool has_samples() const;
   /// One for each point whose addresses have all been received. Undated.
   std::vector<PointSample> list_samples() const;
   /// When a good measurement last differed from the one before.

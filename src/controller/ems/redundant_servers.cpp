@@ -14,11 +14,16 @@ void RedundantServers::handle_connection(std::size_t server, Duration now) {
 }
 
 void RedundantServers::handle_disconnection(std::size_t server, std::string reason) {
+  if (active_index_ == server) {
+    deactivate_server();
+  }
   servers_.at(server).session.reset();
   servers_[server].disconnection_reason = std::move(reason);
-  if (active_index_ == server) {
-    active_index_.reset();
-  }
+}
+
+void RedundantServers::deactivate_server() {
+  earlier_values_ = servers_[*active_index_].session->get_values();
+  active_index_.reset();
 }
 
 MasterSession* RedundantServers::find_session(std::size_t server) {
@@ -50,19 +55,26 @@ void RedundantServers::select_server(Duration now) {
     active.was_stale =
         is_stale || (active.was_stale && !active.session->get_values().get_change_time());
     const bool has_failed =
-        now - active.session->get_values().get_failure_time().value_or(now) > 2 * config_.max_delay;
-    if (!standby_index || !(is_stale || has_failed || is_silent(active, now))) {
+        now - active.session->get_failure_time().value_or(now) > 2 * config_.max_delay;
+    if (!standby_index || !(is_stale || is_silent(active, now) ||
+                            (has_failed && now >= servers_[*standby_index].retry_at))) {
       return;
     }
+    // Two servers that alternated at once would never be stale, or finish a slow interrogation.
+    active.retry_at = has_failed ? now + config_.stale_timeout : now;
     // A new connection puts it on standby, whatever state it is in.
     active.session->close_connection(is_stale || has_failed ? "no good measurement changes"
                                                             : "no answer");
-    active_index_.reset();
+    deactivate_server();
   }
   if (standby_index && !servers_[*standby_index].session->get_close_reason()) {
     active_index_ = standby_index;
     activated_at_ = now;
-    servers_[*standby_index].session->start_transfer(now);
+    MasterSession& session = *servers_[*standby_index].session;
+    session.start_transfer(now);
+    if (earlier_values_) {
+      session.inherit_late_times(*earlier_values_, now);
+    }
   }
 }
 

@@ -32,8 +32,12 @@ class RedundantServers {
     std::string disconnection_reason = "not yet connected";
     /// It was stale when it was last active, so it must show a change before it is believed.
     bool was_stale = false;
+    /// If it has yielded for lack of a usable point: when it may replace a server that lacks one
+    /// too.
+    Duration retry_at{};
   };
 
+  void deactivate_server();
   bool is_silent(const Server& server, Duration now) const;
   bool is_active_server_stale(Duration now) const;
   /// Empty if the active server's values can be used.
@@ -43,6 +47,8 @@ class RedundantServers {
   std::vector<Server> servers_;
   std::optional<std::size_t> active_index_;
   Duration activated_at_{};
+  /// Those of the server that was last active.
+  std::optional<PointValues> earlier_values_;
 };
 
 }  // namespace ras::ems

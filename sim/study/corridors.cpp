@@ -28,11 +28,13 @@ CorridorBranch read_branch(const CsvTable& table, const CsvRow& row, const GridM
   const Branch& branch = grid.branches[index];
   const Bus& from = grid.buses[branch.from_bus];
   const std::string_view to_bus = table.get_text(row, "to_bus");
-  const bool is_reversed = to_bus.empty()
-                               ? fold_name(table.get_text(row, "to")) ==
-                                         fold_name(grid.substations[from.substation].name) &&
-                                     from.substation != grid.buses[branch.to_bus].substation
-                               : to_bus == from.asset_key;
+  const bool is_reversed =
+      to_bus.empty()
+          ? fold_name(table.get_text(row, "to")) ==
+                    fold_name(grid.substations[from.substation].name) &&
+                from.substation != grid.buses[branch.to_bus].substation
+          : (from.asset_key + "_")
+                .starts_with(fmt::format("{}_", table.get_integer(row, "to_bus", 1, UINT32_MAX)));
   return is_reversed ? CorridorBranch{&row, index, branch.to_bus, branch.from_bus}
                      : CorridorBranch{&row, index, branch.from_bus, branch.to_bus};
 }

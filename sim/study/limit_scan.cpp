@@ -87,7 +87,14 @@ bool LimitScan::is_ruled_out(double import_mw) const {
 }
 
 bool LimitScan::run_probe(double import_mw) {
-  const auto violation = probe_.find_violation(dispatch_, dispatch_.make_snapshot(import_mw));
+  const GridSnapshot snapshot = dispatch_.make_snapshot(import_mw);
+  auto violation = probe_.find_violation(dispatch_, snapshot);
+  // The probe falls back on DC for a state that has no AC solution at any import.
+  if (!violation && grid_.ac &&
+      !AcStudy(grid_, make_operating_point(grid_, snapshot)).get_intact()) {
+    violation = {.kind = ImportConstraintKind::base_case,
+                 .description = "there would be no AC solution with no contingency"};
+  }
   const std::vector<ContingencyDetails>& singles = probe_.get_details().contingencies;
   if (!violation) {
     const auto largest = std::ranges::max_element(singles, {}, &ContingencyDetails::armed_mw);

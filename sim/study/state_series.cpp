@@ -63,6 +63,21 @@ double scale_outputs(const GridModel& grid, std::vector<std::uint32_t> units, do
   return total_mw;
 }
 
+/// A column of the time that the times do not use must not hide the load of a zone of that name.
+void reject_zones_named_like_times(const GridModel& grid, const CsvTable& table,
+                                   const std::string& path) {
+  const bool has_unused_day =
+      table.has_column("day") && (table.has_column("date") || !table.has_column("year"));
+  const bool has_unused_period = table.has_column("period") && table.has_column("time");
+  for (const Zone& zone : grid.zones) {
+    const std::string name = fold_name(zone.name);
+    if ((name == "day" && has_unused_day) || (name == "he" && has_unused_period)) {
+      throw InputError("{0}: the column '{1}' is ambiguous; rename it to 'zone {1}', or delete it",
+                       path, zone.name);
+    }
+  }
+}
+
 }  // namespace
 
 StateSeries::StateSeries(const GridModel& grid, const TargetIndex& targets,
@@ -126,6 +141,7 @@ void StateSeries::read_file(const std::string& path, const TargetIndex& targets,
                             const SeriesFiles& files) {
   const CsvTable table =
       CsvTable::load(path, files.encoding, get_time_columns(), CsvTable::Layout::series);
+  reject_zones_named_like_times(grid_, table, path);
   const std::vector<std::size_t> rows = match_times(table, path, files);
   for (std::size_t index = 0; index < table.get_unknown_headers().size(); ++index) {
     const std::string& header = table.get_unknown_headers()[index];
@@ -292,6 +308,9 @@ void StateSeries::balance_units(const std::vector<bool>& is_stated, GridState& s
   std::vector<PointState>& outputs = state.snapshot.generators;
   std::vector<std::uint32_t> free_units;
   std::vector<std::uint32_t> stated_units;
+  std::vector<std::uint32_t> idle_units;
+  std::vector<std::uint32_t> importing_links;
+  double import_mw = 0;
   double rest_mw = state.load_mw;
   double stated_mw = 0;
   for (std::uint32_t unit = 0; unit < outputs.size(); ++unit) {
@@ -304,15 +323,32 @@ void StateSeries::balance_units(const std::vector<bool>& is_stated, GridState& s
     if (is_adjustable) {
       stated_units.push_back(unit);
       stated_mw += outputs[unit].mw;
+    } else if (outputs[unit].mw > 0) {
+      importing_links.push_back(unit);
+      import_mw += outputs[unit].mw;
+    } else if (const Generator& generator = grid_.generators[unit];
+               outputs[unit].mw == 0 && outputs[unit].is_closed && !is_stated[unit] &&
+               !generator.is_interconnector && generator.capacity_mw > 0) {
+      idle_units.push_back(unit);
     }
   }
   constexpr double min_imbalance_mw = 0.01;
   rest_mw = scale_outputs(grid_, std::move(free_units), rest_mw, outputs);
+  if (rest_mw > min_imbalance_mw) {
+    // These share the rest in proportion to their capacities.
+    for (const std::uint32_t unit : idle_units) {
+      outputs[unit].mw = static_cast<float>(grid_.generators[unit].capacity_mw);
+    }
+    rest_mw = scale_outputs(grid_, std::move(idle_units), rest_mw, outputs);
+  }
   if (std::abs(rest_mw) > min_imbalance_mw) {
     const double unserved_mw =
         scale_outputs(grid_, std::move(stated_units), stated_mw + rest_mw, outputs);
     state.curtailed_mw += unserved_mw - rest_mw;
     state.unserved_mw = unserved_mw > min_imbalance_mw ? unserved_mw : 0;
+    if (unserved_mw < -min_imbalance_mw) {
+      scale_outputs(grid_, std::move(importing_links), import_mw + unserved_mw, outputs);
+    }
   }
 }
 

@@ -22,6 +22,8 @@ struct WrittenTime {
   unsigned second = 0;
   bool is_order_open = false;
   StateTime time_of_day{};
+  /// The last number has two digits, so it could also be the day of a date with the year first.
+  bool has_short_year = false;
 };
 
 /// 0 for a word that is no month.
@@ -73,6 +75,7 @@ std::optional<WrittenTime> parse_written_time(const std::string& text) {
     const auto is_word = [&](std::size_t group) { return *match[group].first >= 'a'; };
     written = {std::stoi(match[4]) + (match[4].length() == 2 ? 2000 : 0), parse_month(match[1]),
                parse_month(match[3])};
+    written.has_short_year = match[4].length() == 2;
     // No country writes the month first with points.
     if (is_word(3) || (!is_word(1) && match[2] == ".")) {
       std::swap(written.first, written.second);
@@ -103,11 +106,19 @@ std::vector<StateTime> read_dates(const CsvTable& table, std::string_view column
   table.reject_data_above_header(column, [](std::string_view text) {
     return text.find(':') != std::string_view::npos && parse_written_time(fold_name(text));
   });
+  const bool is_order_stated = order != DateOrder::unstated;
   std::vector<WrittenTime> cells;
   for (const CsvRow& row : table.get_rows()) {
     const auto written = parse_written_time(fold_name(table.get_text(row, column)));
     if (!written) {
       table.throw_error(row, column, "but must be a date and a time such as 2020-01-31 13:00");
+    }
+    if (!is_order_stated && written->has_short_year && !cells.empty() &&
+        written->year != cells.back().year && written->first == cells.back().first &&
+        written->second == cells.back().second) {
+      table.throw_error(
+          row, column,
+          "whose last number can be the day or the year; write years with four digits");
     }
     if (order == DateOrder::unstated && written->is_order_open &&
         std::max(written->first, written->second) > 12) {

@@ -1,5 +1,6 @@
 #include "sim/study/study_report.hpp"
 #include "tests/support/input_errors.hpp"
+#include "tests/support/known_bugs.hpp"
 #include "tests/support/raw_case_text.hpp"
 
 namespace ras::study {
@@ -144,6 +145,58 @@ TEST_F(Study, TheSchemeRaisesTheImportOverADoubleCircuit) {
   const StudyResults results{grid, series, {"<script>"}, {{corridor.name, {result}}}};
   EXPECT_THAT(format_results_csv(results), HasSubstr("hour 1,'=City,5600,0,300,"));
   EXPECT_THAT(format_results_html(results), Not(testing::ContainsRegex("<(b|script)>")));
+}
+
+TEST_F(Study, AStateWithNoAcSolutionHasNoSecureImport) {
+  RawCaseText source;
+  source.sections["LOAD"] = "20,'1',1,1,1,100,20\n30,'A',1,1,2,200,1500\n";
+  grid = import_raw(source);
+  grid.contingencies.clear();
+  const StateSeries series = load_series({"hour,load\n1,300\n"});
+  const StateResult result = ImportStudy(grid, make_default_settings(grid), series, false)
+                                 .study_state(0, {"Coast", find_area_buses(grid, {}, "coast")});
+  EXPECT_EQ(result.without_scheme.limit_mw, std::nullopt);
+  EXPECT_EQ(result.with_scheme.limit_mw, std::nullopt);
+  EXPECT_THAT(result.with_scheme.constraint.description, HasSubstr("no AC solution"));
+}
+
+TEST_F(Study, AZoneThatIsNamedLikeAColumnOfTheTimeIsNotIgnored) {
+  for (const std::string name : {"DAY", "HE"}) {
+    grid.zones[1].name = name;
+    expect_error({"time,hills," + name + "\n2020-01-01 00:00,100,150\n"}, "'zone " + name + "'");
+    EXPECT_NEAR(
+        load_series({"time,zone " + name + "\n2020-01-01 00:00,150\n"}).make_state(0).load_mw, 250,
+        0.01);
+  }
+}
+
+TEST_F(Study, AnImportFallsToALoadBelowIt) {
+  grid.generators[0].is_interconnector = true;
+  EXPECT_THAT(list_values_mw(load_series({"hour,load\n1,150\n"}).make_state(0)),
+              has_values_mw({50, 75, 25, 150, 0}));
+}
+
+TEST_F(Study, AnIdleUnitSuppliesWhatTheOthersCannot) {
+  grid.generators[1].output_mw = 0;
+  const GridState state = load_series({"hour,load\n1,450\n"}).make_state(0);
+  EXPECT_THAT(list_values_mw(state), has_values_mw({150, 225, 75, 400, 50}));
+  EXPECT_EQ(state.unserved_mw, 0);
+}
+
+TEST_F(Study, ACorridorKeepsItsDirectionIfItsBusNumbersHaveDecimals) {
+  EXPECT_THAT(
+      read_corridors("Out,30.0,10.0,1\nOut,30.0,10.0,B\nOut,30.0,20.0,\n").at(0).is_importing,
+      ElementsAre(true, true, false));
+}
+
+TEST_F(Study, AnHourOfExportHasTheSafeImportOfAnIdleInterconnector) {
+  grid.generators[1].is_interconnector = true;
+  grid.generators[1].participation = 0;
+  grid.contingencies.clear();
+  const StateSeries series = load_series({"hour,20_G1\n1,0\n2,-1\n"});
+  const ImportStudy study(grid, make_default_settings(grid), series, false);
+  ASSERT_GT(study.study_state(0, {"Link"}).with_scheme.limit_mw, 100);
+  EXPECT_KNOWN_BUG(study.study_state(1, {"Link"}).with_scheme.limit_mw > 100);
 }
 
 }  // namespace

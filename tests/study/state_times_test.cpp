@@ -1,6 +1,7 @@
 #include "sim/study/state_times.hpp"
 
 #include "tests/support/input_errors.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras::study {
 namespace {
@@ -49,6 +50,24 @@ TEST(StateTimes, AnAmbiguousDateNeedsAnotherRowOrTheOption) {
               ElementsAre("2024-02-01 00:00", "2024-02-13 00:00"));
   EXPECT_THAT([] { read_times("time,load\n2021-02-29 00:00,1"); },
               throws_input_error("no day of the calendar"));
+}
+
+TEST(StateTimes, ShortYearsThatAdvanceLikeDaysAreRefused) {
+  for (const std::string_view text :
+       {"date,load\n24-01-01,1\n24-01-02,1", "date,load\n24/01/01,1\n24/01/02,1"}) {
+    EXPECT_THAT([&] { read_times(text); }, throws_input_error("the day or the year"));
+  }
+  EXPECT_THAT(read_times("date,load\n31-12-23,1\n01-01-24,1"),
+              ElementsAre("2023-12-31 00:00", "2024-01-01 00:00"));
+}
+
+TEST(StateTimes, AnHourThatTwoColumnsStateCountsOnce) {
+  EXPECT_KNOWN_BUG(read_times("date,hour,load\n2020-01-31 05:00,5,1").at(0) == "2020-01-31 05:00");
+}
+
+TEST(StateTimes, AnIntervalIsDatedByItsStart) {
+  EXPECT_KNOWN_BUG(read_times("date,time,load\n2020-01-31,05:00-06:00,1").at(0) ==
+                   "2020-01-31 05:00");
 }
 
 }  // namespace

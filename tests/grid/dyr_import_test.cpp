@@ -4,6 +4,7 @@
 #include "grid/frequency_response.hpp"
 #include "grid/grid_file.hpp"
 #include "grid/import/psse/governor_models.hpp"
+#include "tests/support/known_bugs.hpp"
 #include "tests/support/raw_case_text.hpp"
 
 namespace ras {
@@ -113,6 +114,40 @@ TEST(DyrImport, AnErrorNamesTheLineTheMachineAndTheCause) {
     EXPECT_THAT([&text = records] { import_with_dynamics(text); },
                 testing::ThrowsMessage<InputError>(testing::HasSubstr(message)));
   }
+}
+
+TEST(DyrImport, AnUnsupportedControllerOfTheTurbineBlocksItsGovernor) {
+  const std::string governed = machine_records + "10 'TGOV1' 1 0.05 0.5 1 0 2 7 0 /\n";
+  const auto get_gain = [&](const std::string& record) {
+    return import_with_dynamics(governed + record).model.generators[0].governor_gain_mw_per_hz;
+  };
+  EXPECT_GT(get_gain("10 'SEXS' 1 0.1 10 100 0.1 0 4 /\n20 'LCFB1' G1 0 1 0 /"), 0);
+  EXPECT_EQ(get_gain("10 'LCFB1' 1 0 1 0 3 0 0.02 0 0.02 0.05 /"), 0);
+  EXPECT_EQ(get_gain("10 'TGOV1D' 1 0.05 0.3 0.4 0 2.1 7 0 0 0 0 /"), 0);
+  EXPECT_EQ(get_gain("10 'USRMDL' 1 'UHYGOV' 5 0 0 0 0 0 /"), 0);
+}
+
+TEST(DyrImport, TheFitCoversTheDropAfterALoadControllerHasWithdrawnItsResponse) {
+  const auto predict_gas_drop_hz = [&](double load_gain) {
+    return predict_drop_hz(
+        import_with_dynamics(
+            fmt::format("{}10 'GGOV1' 1 1 0 0.04 1 0.05 -0.05 10 2 0 1 1 0.15 0.5 1.5 0.2 0.1 0 0 "
+                        "3 2 0.67 1 0 0.1 -0.1 {} 0.01 10 0.1 0 0 4 5 99 -99 /",
+                        machine_records, load_gain))
+            .model,
+        20);
+  };
+  // In 60 s the load controller adds three times the droop.
+  EXPECT_GT(predict_gas_drop_hz(0.002), 1.4 * predict_gas_drop_hz(0));
+}
+
+TEST(DyrImport, AUnitsOwnFrequencyRelayAboveTheSecurityLimitCounts) {
+  const std::string governed = machine_records + "10 'TGOV1' 1 0.05 0.5 1 0 2 7 0 /\n";
+  const GridModel model = import_with_dynamics(governed).model;
+  ASSERT_LT(model.frequency.security_limit_hz, 59.8);
+  const GridModel with_relay =
+      import_with_dynamics(governed + "1001 'FRQTPAT' 10 10 1 59.8 62 0.1 0.05 /").model;
+  EXPECT_KNOWN_BUG(format_grid(with_relay) != format_grid(model));
 }
 
 }  // namespace

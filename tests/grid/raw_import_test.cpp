@@ -215,5 +215,30 @@ TEST(RawImport, ATruncatedFileIsRefused) {
   }
 }
 
+TEST(RawImport, ANameMayHaveAnApostropheBeforeABlank) {
+  for (const std::string name : {"MILLERS' END", "MILLERS'"}) {
+    const std::string text =
+        std::regex_replace(RawCaseText().format_text(), std::regex("NORTH"), name);
+    EXPECT_EQ(import_raw_text(text).model.substations[0].name, "Bus 10 " + name);
+  }
+}
+
+TEST(RawImport, AnUnusedRatingOfOneMvaIsIgnored) {
+  for (const auto& [ratings, expected_mva] :
+       {std::pair{"300,330,1", 330}, {"0,0,1", 0}, {"1,1,1", 1}}) {
+    const std::string text =
+        std::regex_replace(RawCaseText().format_text(), std::regex("300,330,360"), ratings);
+    EXPECT_EQ(import_raw_text(text).model.branches[0].emergency_rating_mw, expected_mva);
+  }
+}
+
+TEST(RawImport, AMachineAtALoadBusIsOutOfService) {
+  RawCaseText source;
+  source.sections["GENERATOR"] += source.format_machine(30, "1", 50, 200);
+  const GridModel model = import_raw(source);
+  EXPECT_FALSE(get_by_key(model.generators, "30_1").is_in_service);
+  EXPECT_NEAR(get_by_key(model.generators, "10_1").output_mw, 200, 1e-6);
+}
+
 }  // namespace
 }  // namespace ras

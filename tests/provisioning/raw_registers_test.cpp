@@ -148,5 +148,27 @@ TEST_F(RawRegisters, AChangedCaseKeepsEachIdWithItsKey) {
   EXPECT_TRUE(get_by_key(changed.feeders, "30_A").is_retired);
 }
 
+TEST_F(RawRegisters, ARowAboveTheHeaderIsRefusedHoweverItNamesItsElement) {
+  expect_rating_error("10,20,111\nfrom_bus,to_bus,rating_mw\n20,30,222\n", "above the header");
+  expect_rating_error("10_20_1,111\nasset_key,rating_mw\n20_30_1,222\n", "above the header");
+  files.ratings_file =
+      write_text(directory, "ratings.csv", "Revision,10\nrating_mw,from_bus,to_bus\n222,20,30\n");
+  EXPECT_EQ(get_by_key(load_model().branches, "20_30_1").emergency_rating_mw, 222);
+  files.contingencies_file =
+      write_text(directory, "contingencies.csv",
+                 "East,generator,20,\ncontingency,kind,from_bus,to_bus\nRing,line,10,20\n");
+  EXPECT_THAT([&] { load_model(); },
+              testing::ThrowsMessage<InputError>(testing::HasSubstr("above the header")));
+}
+
+TEST_F(RawRegisters, AUnitsIdMustBeThatOfTheMachineAtItsBus) {
+  files.max_generation_trip_mw = 100;
+  files.units_file = write_text(directory, "units.csv", "Bus Number,Id\n20,1\n");
+  EXPECT_THAT([&] { load_model(); },
+              testing::ThrowsMessage<InputError>(testing::HasSubstr("machine there is 20_G1")));
+  write_text(directory, "units.csv", "Bus Number,Id\n20,g1\n");
+  EXPECT_EQ(load_model().trippable_units.size(), 1);
+}
+
 }  // namespace
 }  // namespace ras::rasctl

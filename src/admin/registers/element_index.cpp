@@ -5,8 +5,27 @@
 #include <algorithm>
 
 #include "admin/registers/register.hpp"
+#include "base/errors.hpp"
 
 namespace ras {
+namespace {
+
+/// A row above the header is data if it names an element, by whichever columns.
+void reject_elements_above_header(const ElementIndex& index, const CsvTable& table,
+                                  bool is_branch) {
+  for (const CsvRow& row : table.get_title_rows()) {
+    try {
+      index.resolve_row(table, row, is_branch);
+    } catch (const InputError&) {
+      continue;
+    }
+    const std::string_view column = ElementIndex::find_reference_column(table, row);
+    table.reject_data_above_header(
+        column, [&](std::string_view text) { return text == table.get_text(row, column); });
+  }
+}
+
+}  // namespace
 
 ElementIndex::ElementIndex(const GridModel& grid)
     : grid_(grid), substations_("substation", grid.substations) {
@@ -134,6 +153,12 @@ std::uint32_t ElementIndex::choose_circuit(const CsvTable& table, const CsvRow& 
 std::uint32_t ElementIndex::resolve_row(const CsvTable& table, const CsvRow& row,
                                         bool is_branch) const {
   table.require_column({"from", "from_bus", "asset_key"});
+  if (&row == &table.get_rows().front()) {
+    reject_elements_above_header(*this, table, is_branch);
+    if (table.has_column("kind")) {
+      reject_elements_above_header(*this, table, !is_branch);
+    }
+  }
   const std::string_view column = find_reference_column(table, row);
   Elements elements;
   if (column == "asset_key") {

@@ -27,6 +27,19 @@ void check_unit_headers(const CsvTable& table) {
   }
 }
 
+/// The column id has the permanent ID in an export, but the machine's ID in a table from PSS/E.
+void check_machine_id(const CsvTable& table, const CsvRow& row, const Generator& generator) {
+  const std::string id = fold_name(table.get_text(row, "id"));
+  if (!id.empty() && !generator.asset_key.empty() && table.get_text(row, "circuit").empty() &&
+      table.get_text(row, "asset_key").empty() &&
+      !fold_name(generator.asset_key).ends_with("_" + id)) {
+    table.throw_error(row, "id",
+                      fmt::format("but the only machine there is {}; give the machine's ID in a "
+                                  "column 'unit'",
+                                  generator.asset_key));
+  }
+}
+
 std::vector<std::uint32_t> resolve_generators(const CsvTable& table, const GridModel& grid) {
   check_unit_headers(table);
   const ElementIndex elements(grid);
@@ -39,6 +52,7 @@ std::vector<std::uint32_t> resolve_generators(const CsvTable& table, const GridM
     if (const auto [earlier, is_new] = lines.emplace(generator, row.line); !is_new) {
       table.throw_error(row, column, fmt::format("whose unit is that of line {}", earlier->second));
     }
+    check_machine_id(table, row, grid.generators[generator]);
     if (grid.generators[generator].is_retired) {
       table.throw_error(row, column, "whose unit is retired");
     }

@@ -34,7 +34,7 @@ struct SimulatedUnit {
 struct SimulatedLoss {
   double loss_mw = 0;
   double max_drop_hz = 0;
-  /// At each multiple of sample_period from the first, until the frequency has started to recover.
+  /// At each multiple of sample_period from the first, until the recovery from max_drop_hz.
   std::vector<double> drops_hz;
 };
 
@@ -49,9 +49,10 @@ SimulatedLoss simulate_loss(std::span<const SimulatedUnit> initial_units,
   SimulatedLoss result{loss_mw};
   double drop_hz = 0;
   double rate_hz_per_s = 0;
-  for (int step = 1;
-       step * governor_step_s <= horizon_s && drop_hz >= recovered_share * result.max_drop_hz;
-       ++step) {
+  bool has_recovered = false;
+  std::size_t sample_count = 0;
+  // A load controller withdraws its governor's response, so a deeper drop can follow a recovery.
+  for (int step = 1; step * governor_step_s <= horizon_s; ++step) {
     double deficit_mw = loss_mw - response.damping_mw_per_hz * drop_hz;
     for (SimulatedUnit& unit : units) {
       deficit_mw -= unit.governor.advance(
@@ -64,7 +65,11 @@ SimulatedLoss simulate_loss(std::span<const SimulatedUnit> initial_units,
     if (step % steps_per_sample == 0) {
       result.drops_hz.push_back(drop_hz);
     }
+    has_recovered = has_recovered && drop_hz < result.max_drop_hz;
+    sample_count = has_recovered ? sample_count : result.drops_hz.size();
+    has_recovered = has_recovered || drop_hz < recovered_share * result.max_drop_hz;
   }
+  result.drops_hz.resize(sample_count);
   return result;
 }
 

@@ -52,16 +52,21 @@ CaseLimits::CaseLimits(GridCase& grid_case) : case_(grid_case) {
 }
 
 void CaseLimits::set_rating(std::span<const StatedRating> ratings) {
+  // PSS/E's own examples have 1 MVA in the ratings that they do not use.
+  const auto is_unused = [&](const StatedRating& rating) {
+    const double first_mva = normalize_limit(ratings.front().rating_mva);
+    return rating.rating_mva == 1 && (first_mva == 0 || first_mva > 1);
+  };
   double lowest_mva = HUGE_VAL;
   for (const StatedRating& rating : ratings) {
-    if (normalize_limit(rating.rating_mva) > 0) {
+    if (normalize_limit(rating.rating_mva) > 0 && !is_unused(rating)) {
       lowest_mva = std::min(lowest_mva, rating.rating_mva);
     }
   }
   double& emergency_mva = case_.branches.back().emergency_rating_mw;
   for (const StatedRating& rating : ratings) {
     if (const double rating_mva = normalize_limit(rating.rating_mva);
-        is_placeholder_rating(rating_mva, lowest_mva)) {
+        is_unused(rating) || is_placeholder_rating(rating_mva, lowest_mva)) {
       ignored_ratings_.push_back(fmt::format(
           "{}: {} is {}{}", case_.describe_branch(case_.branches.size() - 1), rating.field,
           rating_mva,

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
+#include <set>
 #include <utility>
 
 #include "base/errors.hpp"
@@ -25,6 +27,15 @@ const std::map<std::string, MachineModel>& get_machine_models() {
   return models;
 }
 
+/// Whether the model is a governor, or a load controller that acts on one.
+bool controls_turbine(std::string_view model) {
+  static constexpr std::array<std::string_view, 15> stems = {
+      "GOV",   "GAST",   "IEEEG", "IEESGO", "WSIEG",  "WSHY", "WPIDHY", "CRCMGV",
+      "IVOGO", "TURCZT", "TWDM",  "URCSCT", "URGS3T", "H6E",  "LCFB"};
+  return std::ranges::any_of(
+      stems, [&](std::string_view stem) { return model.find(stem) != std::string_view::npos; });
+}
+
 class DyrReader {
  public:
   explicit DyrReader(const GridCase& source)
@@ -41,7 +52,12 @@ class DyrReader {
     const auto machine_model = get_machine_models().find(model);
     const bool is_machine = machine_model != get_machine_models().end();
     if (!is_machine && !is_supported_governor(record)) {
-      ++ignored_counts_[model == "USRMDL" ? record.get_id({"the user model", 4}) : model];
+      const std::string name = model == "USRMDL" ? record.get_id({"the user model", 4}) : model;
+      ++ignored_counts_[name];
+      if (controls_turbine(name)) {
+        blocked_keys_.insert(
+            fmt::format("{}_{}", record.get_text({"IBUS", 1}), record.get_id({"ID", 3})));
+      }
       return;
     }
     const std::string key = fmt::format("{}_{}", record.get_integer({"IBUS", 1}, 1, INT32_MAX),
@@ -81,6 +97,17 @@ class DyrReader {
     }
     add_itemized_note(notes, "Ignored: dynamic models; a governor among them counts as blocked",
                       ignored);
+    NoteItems blocked;
+    for (const auto& [key, index] : indices_) {
+      if (machines_[index].governor && blocked_keys_.contains(key)) {
+        machines_[index].governor.reset();
+        blocked.push_back(source_.describe_generator(index));
+      }
+    }
+    add_itemized_note(notes,
+                      "Changed: a governor counts as blocked if its unit also has an unsupported "
+                      "governor or load controller",
+                      blocked);
     add_itemized_note(notes, "Warning: dynamic data of machines that the case does not have",
                       unmatched_);
     NoteItems missing;
@@ -103,6 +130,8 @@ class DyrReader {
   /// By generator, and whether it is the machine's model or the governor's.
   std::map<std::pair<std::uint32_t, bool>, std::size_t> lines_;
   std::map<std::string, std::size_t> ignored_counts_;
+  /// Of the machines with an ignored model that controls_turbine.
+  std::set<std::string> blocked_keys_;
   NoteItems unmatched_;
 };
 

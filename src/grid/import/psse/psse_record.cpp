@@ -22,11 +22,19 @@ std::string_view trim_blanks(std::string_view text) {
   return text.substr(0, text.find_last_not_of(blanks) + 1);
 }
 
-/// text starts with a quotation mark. One that no delimiter follows is an apostrophe, and so is a
-/// doubled one that no comma follows.
+/// text starts with a quotation mark. Whether its field continues up to another one and a comma.
+bool has_later_closing_quote(std::string_view text) {
+  const std::size_t next = text.find(text.front(), 1);
+  return next != std::string_view::npos && text.find_first_of(",/") > next &&
+         trim_blanks(text.substr(next + 1)).starts_with(',');
+}
+
+/// text starts with a quotation mark. One that no delimiter follows is an apostrophe. So are a
+/// doubled one that no comma follows, and one that has_later_closing_quote.
 std::size_t find_closing_quote(std::string_view text) {
   std::size_t end = text.find(text.front(), 1);
-  while (end < text.size() - 1 && delimiters.find(text[end + 1]) == std::string_view::npos) {
+  while (end < text.size() - 1 && (delimiters.find(text[end + 1]) == std::string_view::npos ||
+                                   has_later_closing_quote(text.substr(end)))) {
     const bool is_doubled = text[end + 1] == text.front() && !text.substr(end + 2).starts_with(',');
     end = text.find(text.front(), end + (is_doubled ? 2 : 1));
   }
@@ -35,8 +43,7 @@ std::size_t find_closing_quote(std::string_view text) {
 
 std::optional<double> parse_fortran_number(std::string_view cell) {
   std::string text(cell.substr(cell.starts_with('+') ? 1 : 0));
-  std::ranges::replace_if(
-      text, [](char letter) { return letter == 'D' || letter == 'd'; }, 'E');
+  std::ranges::replace_if(text, [](char letter) { return letter == 'D' || letter == 'd'; }, 'E');
   double value = 0;
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
   return error == std::errc{} && end == text.data() + text.size() && !std::isnan(value)

@@ -145,8 +145,9 @@ void read_raw_machines(RawReader& reader, CaseLimits& limits) {
     AcGenerator data = read_reactive_limits(record, control_mode, file.shift_field({"WPF", 28}, 2));
     const double regulated_number = record.get_number({"IREG", 8}, 0);
     const bool is_remote = regulated_number != 0 && regulated_number != item.bus_number;
-    const bool is_in_service =
+    const bool is_switched_on =
         record.get_status(file.shift_field({"STAT", 15})) && item.connection.is_closed;
+    // PSS/E counts a machine only at a bus of type 2 or 3.
     const bool is_regulated = reader.result.buses[item.connection.bus].is_regulated;
     if (!is_regulated) {
       data.min_mvar = data.max_mvar =
@@ -158,7 +159,7 @@ void read_raw_machines(RawReader& reader, CaseLimits& limits) {
     const std::uint32_t index = reader.result.add_generator(
         {.bus = item.connection.bus,
          .output_mw = record.get_number({"PG", 3}, 0),
-         .is_in_service = is_in_service,
+         .is_in_service = is_switched_on && is_regulated,
          .asset_key = item.get_key()},
         {.base_mva = base_mva,
          .is_synchronous = control_mode == 0,
@@ -168,7 +169,7 @@ void read_raw_machines(RawReader& reader, CaseLimits& limits) {
     limits.set_output_limits({record.get_limit(file.shift_field({"PT", 17}), default_limit),
                               record.get_limit(file.shift_field({"PB", 18}), -default_limit),
                               base_mva});
-    if (is_in_service && (is_remote || !is_regulated)) {
+    if (is_switched_on && (is_remote || !is_regulated)) {
       (is_regulated ? remote_units : unregulated_units)
           .push_back(reader.result.describe_generator(index));
     }
@@ -178,7 +179,7 @@ void read_raw_machines(RawReader& reader, CaseLimits& limits) {
       "Changed: units that regulate a remote bus hold the stored voltage of their own",
       remote_units);
   add_itemized_note(reader.result.notes,
-                    "Warning: units in service at a bus of type 1 inject their PG and QG",
+                    "Changed: units at a bus of type 1 are out of service, whatever their STAT",
                     unregulated_units);
 }
 

@@ -1,6 +1,7 @@
 #include "controller/upgrade/upgrade_parameters.hpp"
 #include "grid/retirement.hpp"
 #include "tests/controller/controller_cluster.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -225,6 +226,15 @@ TEST_F(FormatLevels, SnapshotKeepsTheLevelAndIsUnreadableToThePreviousRelease) {
   const Bytes snapshot = encode_snapshot(state.take_snapshot());
   EXPECT_EQ(snapshot.front(), 2);
   EXPECT_EQ(decode_snapshot(snapshot).value().history.format_level, FormatLevel::level_1);
+}
+
+TEST_F(FormatLevels, HoldIsRefusedWhileAControllersReleaseIsUnknown) {
+  start_upgrade();
+  // It could return on release 0.2, which drops the hold when it compacts its log.
+  nodes[get_follower()].controller.reset();
+  run_with_field(5s);
+  EXPECT_KNOWN_BUG(execute(get_leader(), HoldUpgrade{newest_format_level}).status !=
+                   CommandStatus::committed);
 }
 
 }  // namespace

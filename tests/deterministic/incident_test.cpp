@@ -4,6 +4,7 @@
 
 #include "controller/api/incident_document.hpp"
 #include "sim/deterministic/simulation.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras::sim::deterministic {
 namespace {
@@ -226,6 +227,48 @@ TEST(IncidentReport, OnTheLocalDefaultItListsWhatOpenedAndNoFalseFailure) {
   EXPECT_EQ(report["opened"].at("feeder_count"), reported.list_moved_feeders("trip").size());
   EXPECT_EQ(report.at("failure_count"), 0) << report.at("operations");
   EXPECT_TRUE(get_channel_values(report, "frequency").front().is_null());
+}
+
+TEST(IncidentReport, AnUnreachableTargetIsAFailureAlthoughItOpenedForAnEarlierLoss) {
+  ReportedRun reported = simulate_incidents(R"(
+      duration_s = 26
+      step = [{at_s = 5, action = "trip", contingencies = [0]},
+              {at_s = 8, action = "close_by_hand"},
+              {at_s = 19.9, action = "kill", nodes = "substations"},
+              {at_s = 20, action = "trip", contingencies = [0]}])");
+  ASSERT_EQ(reported.reports.at(0).size(), 1);
+  const json& report = reported.reports[0][0];
+  const std::size_t opened_count = select_operations(report, "opened").size();
+  ASSERT_GT(opened_count, 5);
+  EXPECT_GE(report.at("failure_count"), opened_count - 2);
+}
+
+TEST(IncidentReport, ACloseWithoutAQuorumKeepsItsTime) {
+  ReportedRun reported = simulate_incidents(R"(
+      duration_s = 66
+      step = [{at_s = 4, action = "trip", contingencies = [0]},
+              {at_s = 42, action = "kill", nodes = ["controller:1", "controller:2"]},
+              {at_s = 44, action = "close_by_hand"},
+              {at_s = 58, action = "restart", nodes = "down"}])");
+  const json operation = select_operations(reported.reports.at(0).at(0), "opened").at(0);
+  const double outage_us =
+      operation.at("closed_at_us").get<double>() - operation.at("commanded_at_us").get<double>();
+  EXPECT_KNOWN_BUG(outage_us < 42e6);
+}
+
+TEST(IncidentReport, StatesNoMeasuredNadirThatFellInAGapOfItsTrace) {
+  ReportedRun reported = simulate_incidents(R"(
+      duration_s = 42
+      step = [{at_s = 4, action = "kill", nodes = "controllers"},
+              {at_s = 5, action = "trip", contingencies = [0]},
+              {at_s = 20, action = "restart", nodes = "controllers"}])");
+  double plant_hz = 50;
+  for (const json& sample : reported.run.records["frequency"]) {
+    plant_hz = std::min<double>(plant_hz, sample.at("frequency_hz"));
+  }
+  const json& report = reported.reports.at(0).at(0);
+  EXPECT_KNOWN_BUG(report["frequency"].at("measured").is_null() ||
+                   get_min_hz(report, "measured") < plant_hz + 0.05);
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "tests/support/known_bugs.hpp"
+
 namespace ras::iec104 {
 namespace {
 
@@ -281,6 +283,14 @@ TEST_F(OutstationTest, AStandbyConnectionSendsOnlyWhatItsGroupHasNotAcknowledged
   toggle_points(4);
   standby.session.skip_acknowledged_events(image.get_end_event());
   EXPECT_EQ(count_objects(standby.read_asdus(), 30), 4);
+}
+
+TEST_F(OutstationTest, AReconnectionSendsAMeasurementThatChangedMeanwhile) {
+  points[0].value = 0.0F;
+  image.update_points(points);
+  Master reconnected(image, master.session.get_first_unacknowledged_event());
+  ASSERT_EQ(master.read_asdus().size(), 1);
+  EXPECT_KNOWN_BUG(reconnected.read_asdus(start_activation).size() == 1);
 }
 
 }  // namespace

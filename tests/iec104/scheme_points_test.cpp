@@ -4,9 +4,11 @@
 
 #include "arming/calculation/compute_table.hpp"
 #include "arming/local_default/compute_default.hpp"
+#include "controller/alarms/protection_state.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/entry.hpp"
 #include "sim/physics/grid_generator.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras::iec104 {
 namespace {
@@ -390,6 +392,33 @@ TEST_F(SchemePointsTest, TheLateRecordOfAnOpeningThatWasSentIsNoSecondTrip) {
   EXPECT_EQ(take_feeder_changes().size(), 1);
   store_trip(start_time + 5s);
   EXPECT_THAT(take_feeder_changes(), IsEmpty());
+}
+
+TEST_F(SchemePointsTest, AnEventFromBeforeTheStartIsNotSentAgainDuringTheReplayOfTheLog) {
+  // The replay has reached the event, but not yet the table that covers it.
+  view.status.consensus.is_caught_up = false;
+  const EventRecord event{{2, 1}, start_time - 16s};
+  view.tracked_events[event.id] = std::make_shared<TrackedEvent>(TrackedEvent{event});
+  EXPECT_KNOWN_BUG(
+      std::ranges::none_of(take_changes(addresses::first_contingency_event + 2),
+                           [](const Point& point) { return std::get<bool>(point.value); }));
+}
+
+TEST_F(SchemePointsTest, ImportLimitOfAnUndetectableLinkAllowsForTheOthersCapacity) {
+  GridModel model = grid;
+  const std::uint32_t own_link = model.contingencies[0].element;
+  TableDetails& details = computed.details;
+  for (std::uint32_t unit = 0; unit < model.generators.size(); ++unit) {
+    model.generators[unit].capacity_mw = (unit == own_link ? 10 : 1) * details.generator_mw[unit];
+  }
+  details.import_limit.limit_mw = 10 * details.import_mw;
+  details.balance_headroom_mw = details.contingencies[0].flow_mw + 20;
+  for (NodeHealth& detector : field->detectors) {
+    detector.elements.at(0).status.ready_count = 0;
+  }
+  const ImportLimit limit = assess_import_limit(model, *field, details, {}, false);
+  EXPECT_EQ(limit.constraint.contingency, 0);
+  EXPECT_NEAR(limit.limit_mw, details.import_mw + 20, 0.5);
 }
 
 }  // namespace

@@ -533,5 +533,46 @@ TEST_F(Provisioning, RefusesRotationStepsOutOfOrder) {
   EXPECT_THAT(make_step(RotationStep::accept), throws_input_error("the next step is retire"));
 }
 
+TEST_F(Reinstatement, ReloadGivesADetectorAnAddedSubstation) {
+  NodeConfig config = load_node_config(get_file(detector));
+  grid.substations.push_back({"Added", 0});
+  grid.buses.push_back({static_cast<SubstationId>(grid.substations.size() - 1)});
+  grid.branches.push_back({0, static_cast<BusIndex>(grid.buses.size() - 1), 0.01});
+  grid.feeders.push_back({"Added feeder", grid.branches.back().to_bus, 1});
+  provision_retirement(grid.feeders.back().is_retired, false);
+  ASSERT_EQ(load_node_config(get_file(detector)).layout.substation_count, grid.substations.size());
+  reload_keys_and_routes(get_file(detector), config);
+  EXPECT_KNOWN_BUG(config.layout.substation_count == grid.substations.size());
+}
+
+TEST_F(Provisioning, SubstationNeedsARouteToAnAddedDetectorSite) {
+  GridModel earlier = grid;
+  const auto site = static_cast<std::uint32_t>(grid.detector_sites.size() - 1);
+  earlier.detector_sites.pop_back();
+  std::erase_if(earlier.contingencies, [&](const Contingency& item) {
+    return item.detector_site == site || item.remote_detector_site == site;
+  });
+  ASSERT_TRUE(needs_new_routes(earlier, grid, Role::detector, false));
+  EXPECT_KNOWN_BUG(needs_new_routes(earlier, grid, Role::substation, false));
+}
+
+TEST_F(Reinstatement, ReinstatedFeederRegainsTheCommandMemberThatItsSuccessorHad) {
+  const Publication commissioned = load_mapping(substation).publications.at(0);
+  const FeederId feeder = commissioned.feeders.at(0);
+  const auto successor = static_cast<FeederId>(grid.feeders.size());
+  grid.feeders.push_back({"Successor", grid.feeders[feeder].bus, 1});
+  provision_retirement(grid.feeders[feeder].is_retired, true);
+  StationLanConfig fitted = load_mapping(substation);
+  for (Publication& publication : fitted.publications) {
+    std::erase(publication.feeders, successor);
+    std::ranges::replace(publication.feeders, feeder, successor);
+  }
+  std::erase_if(fitted.publications, [](const Publication& item) { return item.feeders.empty(); });
+  save_mapping(substation, fitted);
+  grid.feeders[successor].is_retired = true;
+  provision_retirement(grid.feeders[feeder].is_retired, false);
+  EXPECT_KNOWN_BUG(load_mapping(substation).publications.at(0) == commissioned);
+}
+
 }  // namespace
 }  // namespace ras

@@ -121,6 +121,27 @@ bool carries_import(const GridModel& model, const TableDetails& details, Conting
   });
 }
 
+/// The import at which the power of contingency id is factor times the present one. The other
+/// interconnectors change in proportion, each up to its capacity.
+double scale_import_mw(const GridModel& model, const TableDetails& details, ContingencyId id,
+                       double factor) {
+  double import_mw = factor * details.import_mw;
+  if (factor <= 1) {
+    return import_mw;
+  }
+  const Contingency& contingency = model.contingencies[id];
+  const std::vector<double> outputs_mw = make_operating_point(model, details).generator_mw;
+  for (std::uint32_t unit = 0; unit < outputs_mw.size(); ++unit) {
+    const Generator& link = model.generators[unit];
+    if (link.is_interconnector && std::ranges::count(model.embedded_dc_terminals, unit) == 0 &&
+        (contingency.kind == ContingencyKind::line || contingency.element != unit)) {
+      import_mw -=
+          std::max(0.0, factor * outputs_mw[unit] - std::max(link.capacity_mw, outputs_mw[unit]));
+    }
+  }
+  return import_mw;
+}
+
 }  // namespace
 
 bool is_out_of_service(const GridModel& model, const ComputedTable& computed,
@@ -222,8 +243,9 @@ ImportLimit assess_import_limit(const GridModel& model, const FieldHealth& field
       continue;
     }
     const auto limit_to_shed = [&](double shed_mw, std::string_view reason) {
-      const double limit_mw = details.import_mw / details.contingencies[id].flow_mw *
-                              (details.balance_headroom_mw + shed_mw);
+      const double limit_mw = scale_import_mw(
+          model, details, id,
+          (details.balance_headroom_mw + shed_mw) / details.contingencies[id].flow_mw);
       if (limit_mw < limit.limit_mw && carries_import(model, details, id)) {
         limit.limit_mw = static_cast<float>(limit_mw);
         limit.constraint = {.kind = ImportConstraintKind::protection,

@@ -321,6 +321,11 @@ std::string format_sequence_of_events(const History& history,
   const EventSummary& first_event = *std::ranges::min_element(
       events, {}, [](const EventSummary& event) { return event.record.detected_at; });
   for (const TargetTimeline& target : accompanying) {
+    // A late event finds its target open, and has no record of that trip.
+    std::erase_if(rows, [&](const SequenceRow& row) {
+      return row.target != nullptr && row.target->actuator == target.actuator &&
+             !row.target->trip && row.target->status == target.status;
+    });
     rows.push_back({find_command_time(target), &first_event, &target});
   }
   std::ranges::stable_sort(rows, {},

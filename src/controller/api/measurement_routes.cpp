@@ -64,6 +64,22 @@ Json list_loaded_branches(const GridModel& grid, const MeasurementFrame& frame) 
   return branches;
 }
 
+/// The sum of latest and the partial losses of its element that directly precede it.
+std::optional<std::int64_t> sum_lost_kw(const History& history, const EventRecord& latest) {
+  std::optional<std::int64_t> lost_kw = get_step_kw(latest);
+  for (const EventPointer& event : history.events | std::views::reverse) {
+    const EventRecord& record = event->record;
+    if (record.id.contingency != latest.id.contingency || record.id.is_test || &record == &latest) {
+      continue;
+    }
+    if (!lost_kw || get_step_kind(record) != StepKind::partial_loss) {
+      break;
+    }
+    lost_kw = std::int64_t{record.power_kw.value_or(0)} - latest.remaining_kw.value_or(0);
+  }
+  return lost_kw;
+}
+
 /// The monitored elements whose latest event is a loss, and that have not returned since.
 Json list_standing_losses(const GridModel& grid, const ControllerView& view,
                           const MeasurementFrame& frame) {
@@ -84,12 +100,12 @@ Json list_standing_losses(const GridModel& grid, const ControllerView& view,
         1000 * frame.generator_mw[element] < min_returned_share * record.power_kw.value_or(0);
     if (!is_surplus_step(record) && !record.commanded_by &&
         (state == ElementState::out || state == ElementState::unknown || is_reduced)) {
-      const auto step_kw = get_step_kw(record);
+      const auto lost_kw = sum_lost_kw(*view.history, record);
       losses.push_back(
           {{"contingency", id},
            {"event_id", to_string(record.id)},
            {"detected_at_us", to_microseconds(record.detected_at)},
-           {"lost_mw", step_kw ? Json(static_cast<double>(*step_kw) / 1000) : Json()}});
+           {"lost_mw", lost_kw ? Json(static_cast<double>(*lost_kw) / 1000) : Json()}});
     }
   }
   return losses;

@@ -54,9 +54,16 @@ class OperationCollector {
     operations_.push_back(operation);
   }
 
-  /// Call after every add_trip.
+  /// Call for each trip of an event, before any add_target.
+  void add_episode_trip(const StoredEvent& event, ActuatorId actuator) {
+    episode_actuators_.emplace(event.episode, actuator);
+  }
+
+  /// Call after every add_trip. An operation in another episode does not account for a target.
   void add_target(const StoredEvent& event, ActuatorId actuator, TripCause cause) {
-    if (latest_indices_.try_emplace(actuator, operations_.size()).second) {
+    const bool is_first = latest_indices_.try_emplace(actuator, operations_.size()).second;
+    const bool is_first_of_episode = episode_actuators_.emplace(event.episode, actuator).second;
+    if (is_first || (is_first_of_episode && !is_target_open(event, actuator))) {
       operations_.push_back({.actuator = actuator,
                              .status = is_target_open(event, actuator)
                                            ? OperationStatus::found_open
@@ -72,6 +79,7 @@ class OperationCollector {
  private:
   std::vector<BreakerOperation> operations_;
   std::map<ActuatorId, std::size_t> latest_indices_;
+  std::set<std::pair<EventId, ActuatorId>> episode_actuators_;
 };
 
 void add_entry_targets(const StoredEvent& event, OperationCollector& collector) {
@@ -92,11 +100,13 @@ void add_entry_targets(const StoredEvent& event, OperationCollector& collector) 
 }
 
 std::vector<BreakerOperation> collect_operations(const History& history, const Incident& incident) {
+  OperationCollector collector;
   std::vector<std::pair<StoredTrip, const EventRecord*>> trips;
   for (const EventPointer& event : incident.events) {
     for (const auto* const event_trips : {&event->trips, &event->unit_trips}) {
       for (const StoredTrip& stored : *event_trips) {
         trips.emplace_back(stored, &event->record);
+        collector.add_episode_trip(*event, stored.trip.actuator);
       }
     }
   }
@@ -105,7 +115,6 @@ std::vector<BreakerOperation> collect_operations(const History& history, const I
   }
   std::ranges::stable_sort(trips, {},
                            [](const auto& item) { return item.first.trip.commanded_at; });
-  OperationCollector collector;
   for (const auto& [stored, event] : trips) {
     collector.add_trip(stored, event);
   }

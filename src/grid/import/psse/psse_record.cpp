@@ -43,7 +43,8 @@ std::size_t find_closing_quote(std::string_view text) {
 
 std::optional<double> parse_fortran_number(std::string_view cell) {
   std::string text(cell.substr(cell.starts_with('+') ? 1 : 0));
-  std::ranges::replace_if(text, [](char letter) { return letter == 'D' || letter == 'd'; }, 'E');
+  std::ranges::replace_if(
+      text, [](char letter) { return letter == 'D' || letter == 'd'; }, 'E');
   double value = 0;
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
   return error == std::errc{} && end == text.data() + text.size() && !std::isnan(value)

@@ -409,7 +409,8 @@ TEST_F(SchemePointsTest, ImportLimitOfAnUndetectableLinkAllowsForTheOthersCapaci
   const std::uint32_t own_link = model.contingencies[0].element;
   TableDetails& details = computed.details;
   for (std::uint32_t unit = 0; unit < model.generators.size(); ++unit) {
-    model.generators[unit].capacity_mw = (unit == own_link ? 10 : 1) * details.generator_mw[unit];
+    model.generators[unit].capacity_mw =
+        (unit == own_link ? 10.0 : 1.0) * details.generator_mw[unit];
   }
   details.import_limit.limit_mw = 10 * details.import_mw;
   details.balance_headroom_mw = details.contingencies[0].flow_mw + 20;

@@ -7,6 +7,7 @@
 #include "grid/grid_file.hpp"
 #include "sim/deterministic/simulation.hpp"
 #include "sim/physics/grid_generator.hpp"
+#include "tests/support/known_bugs.hpp"
 #include "tests/support/temporary_directory.hpp"
 
 namespace ras::sim::deterministic {
@@ -82,6 +83,13 @@ TEST(Islands, TableProtectsAnIslandThatExistsAgainstItsOwnLosses) {
   }
 }
 
+TEST(Islands, LossJustAfterTheSeparationIsShedForOnTheIsland) {
+  IslandRun result =
+      simulate_island(2, 8, R"({at_s = 3.5, action = "trip", contingencies = [11]})");
+  EXPECT_THAT(result.main_mw, IsEmpty());
+  EXPECT_KNOWN_BUG(result.area_mw.contains("table"));
+}
+
 TEST(Islands, LossesOnTwoIslandsAreEachShedForOnTheirOwn) {
   const auto simulate_losses = [](std::string_view contingencies) {
     return simulate_island(
@@ -138,14 +146,23 @@ step = [{{at_s = 3, action = "trip", contingencies = [2, 10]}}, {{at_s = 7, acti
   EXPECT_THAT(is_in_area["close"], ElementsAre(false));
 }
 
-// The area is in zone 1, which is shed first. Two substations stay with the controllers.
+// The area follows substation 59, and is in zone 5, which is shed first. 20 is its tie.
 TEST(Islands, RosterOpensNoFeederOfAnotherIsland) {
-  IslandRun result = simulate_island(2, 30, R"(
-{at_s = 0.5, action = "set_settings", zone_priorities = "reverse"},
-{at_s = 12, action = "partition", nodes = ["controllers", "substation:10", "substation:11"]},
-{at_s = 26, action = "trip", contingencies = [0]})");
-  EXPECT_GT(result.main_mw["default"], 100);
-  EXPECT_FALSE(result.area_mw.contains("default"));
+  SimulatedRun run = simulate_scenario(parse_scenario(R"(
+duration_s = 31
+grid = {substations = 60, zones = 6, feeders = 300, contingencies = 20, area_import_percent = 15}
+system = {controllers = 3, telemetry_per_s = 1000}
+step = [
+  {at_s = 1, action = "set_settings", zone_priorities = "reverse"},
+  {at_s = 5, action = "trip", contingencies = [20]},
+  {at_s = 15, action = "partition", nodes = ["zone:0", "zone:1", "zone:3", "controllers"]},
+  {at_s = 28, action = "trip", contingencies = [0]},
+])"));
+  EXPECT_THAT(run.findings.violations, IsEmpty());
+  ASSERT_THAT(run.records["breakers"], testing::Not(IsEmpty()));
+  for (const auto& command : run.records["breakers"]) {
+    EXPECT_TRUE(command.at("cause") != "default" || command.at("substation") < 60) << command;
+  }
 }
 
 TEST(Islands, LocalDefaultShedsOnTheMainIslandOnlyForItsOwnLosses) {

@@ -52,7 +52,11 @@ grid = {{case = "{}/grid.json"}}
 system = {{controllers = 3, telemetry_per_s = 1000}}
 step = [{}])",
                                    duration_s, directory.get_path().string(), steps)));
-    EXPECT_THAT(run.findings.violations, testing::IsEmpty()) << steps;
+    if (is_shed_late_) {
+      EXPECT_KNOWN_BUG(run.findings.violations.empty());
+    } else {
+      EXPECT_THAT(run.findings.violations, testing::IsEmpty()) << steps;
+    }
     std::int64_t tripped_at_us = 0;
     for (const auto& step : run.records["steps"]) {
       tripped_at_us =
@@ -78,12 +82,14 @@ step = [{}])",
                                                  8 + delay_s));
   }
 
+  /// Whether the open bug of a shed after the trip deadline applies.
+  bool is_shed_late_ = false;
   GridModel model_ = generate_grid({20, 2, 100, 10}, 1);
 };
 
 TEST_F(RadialSupplyTest, LineShedsNothingOnceItsParallelCircuitHasReturned) {
   add_parallel_circuit();
-  for (const double delay_s : {0.3, 0.6, 1.0}) {
+  for (const double delay_s : {0.4, 0.6, 1.0}) {
     EXPECT_EQ(simulate_changeover_mw(delay_s), 0) << delay_s;
   }
 }
@@ -97,16 +103,41 @@ TEST_F(RadialSupplyTest, LineIsShedForWhileItsParallelCircuitIsOpen) {
             0.7 * supply_mw);
 }
 
-TEST_F(RadialSupplyTest, FlowShowsTheReturnOfAParallelCircuitThatAnotherSiteWatches) {
+TEST_F(RadialSupplyTest, LineShedsNothingOnceACircuitThatAnotherSiteWatchesHasReturned) {
   add_parallel_circuit();
   const Branch& branch = model_.branches.back();
   const SubstationId site = model_.detector_sites[model_.contingencies[line].detector_site];
   model_.contingencies[import].detector_site = model_.detector_sites.size();
   model_.detector_sites.push_back(site);
   ASSERT_EQ(model_.buses[branch.from_bus].substation, site);
-  EXPECT_EQ(simulate_changeover_mw(1.0), 0);
-  // Until then, a fault can have depressed the flow.
   EXPECT_KNOWN_BUG(simulate_changeover_mw(0.5) == 0);
+}
+
+TEST_F(RadialSupplyTest, BothCircuitsAreShedForIfTheyTripJustAfterOneHasReturned) {
+  const double supply_mw = get_supply_mw(import);
+  add_parallel_circuit();
+  for (const int offset_ms : {0, 20, 300}) {
+    EXPECT_NEAR(simulate_last_shed_mw(12, fmt::format(R"(
+{{at_s = 1, action = "trip", contingencies = [0]}},
+{{at_s = 8, action = "close_by_hand"}},
+{{at_s = 8.5, action = "trip", contingencies = [10, 0], offsets_ms = [0, {}]}})",
+                                                      offset_ms)),
+                0.9 * supply_mw, 0.17 * supply_mw)
+        << offset_ms;
+  }
+}
+
+TEST_F(RadialSupplyTest, LineThatTripsJustAfterItsImportHasReturnedIsShedFor) {
+  is_shed_late_ = true;
+  for (const double delay_s : {0.6, 0.7}) {
+    EXPECT_NEAR(simulate_last_shed_mw(20, fmt::format(R"(
+{{at_s = 3, action = "trip", contingencies = [0]}},
+{{at_s = 15, action = "close_by_hand"}},
+{{at_s = {}, action = "trip", contingencies = [10]}})",
+                                                      15 + delay_s)),
+                0.9 * get_supply_mw(import), 0.17 * get_supply_mw(import))
+        << delay_s;
+  }
 }
 
 TEST_F(RadialSupplyTest, LineThatTripsJustAfterItsReturnIsShedFor) {

@@ -41,7 +41,8 @@ step = [{{at_s = 1, action = "partition", {}}}, {}])",
   }
   for (const auto& command : run.records["breakers"]) {
     const auto is_timely = [&](const nlohmann::json& loss) {
-      return command.at("event_id") == loss.at("event_id") &&
+      // A detector that has restarted numbers the loss differently.
+      return std::ranges::count(loss.at("reported_ids"), command.at("event_id")) > 0 &&
              command.at("time_us") <= loss.at("time_us").get<std::int64_t>() + 100'000;
     };
     if (command.at("operated") == true && command.at("command") == "trip" &&
@@ -153,6 +154,55 @@ TEST(WanSplitOfOneZone, LossesThatFollowOneOnARosterUseThatRoster) {
       R"(nodes = ["zone:1", "zone:2", "zone:3", "zone:4", "zone:5", "controller:2"], from = ["zone:0", "controller:0", "controller:1"], one_way = true)",
       20,
       R"({at_s = 15.5, action = "trip", contingencies = [0, 1, 3], offsets_ms = [0, 100, 190]})"));
+}
+
+// Imports 2 and 3 are on the quorum's side. Zone 2 hears them, and has 460 MW for its own import.
+TEST(WanSplitOfOneZone, LossesThatATableShedsForElsewhereTakeNoShareOfARoster) {
+  SplitOutcome outcome = simulate_split(
+      R"(nodes = ["zone:2", "controller:2"], from = ["zone:0", "zone:1", "zone:3", "zone:4", "zone:5", "controller:0", "controller:1"], one_way = true)",
+      20, R"({at_s = 16, action = "trip", contingencies = [2, 3, 0], offsets_ms = [0, 100, 190]})");
+  EXPECT_KNOWN_BUG(outcome.physical.shed_mw["default"] > 400);
+}
+
+// The table opens most of zone 0 for the imports. The unit's report names a roster of earlier
+// loads.
+TEST(WanSplitInTwo, RosterCountsOnNoFeederThatATableHasJustOpened) {
+  bool is_complete = true;
+  for (const double time_s : {7.3, 8.0, 8.7}) {
+    const SplitOutcome outcome = simulate_split(
+        R"(nodes = ["zone:0", "zone:2", "zone:4", "controller:2"], from = ["zone:1", "zone:3", "zone:5", "controller:0", "controller:1"])",
+        13,
+        fmt::format(
+            R"({{at_s = {}, action = "trip", contingencies = [1, 2, 4], offsets_ms = [0, 50, 1150]}})",
+            time_s));
+    is_complete &= outcome.timely_mw > outcome.lost_mw - 150;
+  }
+  EXPECT_KNOWN_BUG(is_complete);
+}
+
+TEST(WanSplitInTwo, RestartedDetectorDoesNotCancelItsPartnersRoster) {
+  for (const char* const detector : {"detector:0", "detector:1"}) {
+    expect_complete_entries(
+        simulate_split(fmt::format("nodes = {}, from = {}", quorum_side, minority_side), 21,
+                       fmt::format(R"(
+{{at_s = 2, action = "kill", nodes = "{0}"}},
+{{at_s = 16, action = "restart", nodes = "{0}"}},
+{{at_s = 17.3, action = "trip", contingencies = [0]}})",
+                                   detector)));
+  }
+}
+
+// No controller is heard. The detector's sum lacks the four losses.
+TEST(WanSplitOfControllers, DetectorThatHasMissedLossesReducesNoLaterShed) {
+  for (const char* const detector : {"detector:0", "detector:1"}) {
+    expect_complete_entries(simulate_split(R"(nodes = "controllers")", 38,
+                                           fmt::format(R"(
+{{at_s = 11, action = "kill", nodes = "{0}"}},
+{{at_s = 15, action = "trip", contingencies = [2, 3, 4, 5], offsets_ms = [0, 1500, 3000, 4500]}},
+{{at_s = 29, action = "restart", nodes = "{0}"}},
+{{at_s = 34, action = "trip", contingencies = [0]}})",
+                                                       detector)));
+  }
 }
 
 // Zone 2 has less load than the import, and is cut off from every controller.

@@ -8,6 +8,6 @@
 
 **Fix.** `SeparatedElements` decides from the topology and the measurements which contingencies are elsewhere. They take no part in the main calculation, and their rules are empty. Those of an energized island with no calculation are alarmed.
 
-**Cost.** A supply on a de-energized island with load is expected to return there. If its tie closes too, it is unarmed until the next table.
+**Wrong guess.** The first fix also took a de-energized island with nominal load for another island. An independent tester (a model) then got 0 MW for an import of 648 MW that had returned with its line. Such a supply is again expected on the main island, so one that restarts on its own island can still shed there.
 
 **Test.** `SmallGrid.InterconnectorOfAnIslandWithNoGovernorShedsNothingOnTheMainOne` and `LossOnAnotherIslandGetsNoReliefOfTheMainOne`.

@@ -8,6 +8,6 @@
 
 **Fix.** The detector states that no supply is lost; see [the stated loss](../../stated-loss.md). The rerun shed nothing.
 
-**Cost.** If the site does not watch the parallel branch, the first 750 ms after its closing remain, since a fault depresses the flow in the same way.
+**Still open** if the site does not watch the parallel branch.
 
-**Test.** `RadialSupplyTest.LineShedsNothingOnceItsParallelCircuitHasReturned` and `FlowShowsTheReturnOfAParallelCircuitThatAnotherSiteWatches`.
+**Test.** `RadialSupplyTest.LineShedsNothingOnceItsParallelCircuitHasReturned` and `BothCircuitsAreShedForIfTheyTripJustAfterOneHasReturned`.

@@ -15,7 +15,6 @@ struct IslandPower {
   double load_mw = 0;
   double supply_mw = 0;
 
-  bool has_load() const { return nominal_load_mw > 0 || load_mw > 0; }
   bool is_energized() const {
     return std::min(load_mw, supply_mw) > min_energized_share * nominal_load_mw;
   }
@@ -66,12 +65,13 @@ SeparatedElements::SeparatedElements(const GridModel& model, const GridSnapshot&
     if (from_island == 0 || to_island == 0) {
       continue;
     }
-    if (powers[from_island].has_load() || powers[to_island].has_load() ||
-        std::ranges::binary_search(snapshot.unreported_separations, id)) {
-      all.push_back(id);
-    }
-    if (powers[from_island].is_energized() || powers[to_island].is_energized()) {
+    const bool is_energized =
+        powers[from_island].is_energized() || powers[to_island].is_energized();
+    if (is_energized) {
       energized.push_back(id);
+    }
+    if (is_energized || std::ranges::binary_search(snapshot.unreported_separations, id)) {
+      all.push_back(id);
     }
   }
 }

@@ -8,16 +8,15 @@ namespace ras {
 /// list is in ascending order.
 ///
 /// An island needs no governor to run, so the measurements decide, and not the power flow. A
-/// de-energized supply with no load beside it is in neither list: it can deliver again only to the
-/// main island.
+/// de-energized supply is expected to return on the main island.
 struct SeparatedElements {
   SeparatedElements(const GridModel& model, const GridSnapshot& snapshot);
 
   bool contains(ContingencyId id) const;
 
-  /// On another island that has load, or in GridSnapshot::unreported_separations.
+  /// Those of energized, and those of GridSnapshot::unreported_separations on any other island.
   std::vector<ContingencyId> all;
-  /// Those of all whose island is measured to supply its load.
+  /// On another island that is measured to supply its load.
   std::vector<ContingencyId> energized;
 };
 

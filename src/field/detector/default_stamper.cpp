@@ -18,6 +18,7 @@ constexpr double max_unwritten_base_share = 0.25;
 
 void DefaultStamper::restore_state(State state) {
   state_ = std::move(state);
+  is_restored_ = has_base();
   written_base_kw_ = state_.base_kw = std::clamp<std::int64_t>(state_.base_kw, 0, max_default_kw);
 }
 

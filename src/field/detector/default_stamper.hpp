@@ -62,6 +62,11 @@ class DefaultStamper {
 
   /// Whether the detector has ever held a table.
   bool has_base() const { return state_.base_time != TimePoint{}; }
+  /// Whether the state is from a journal, and no table has had its snapshot since started_at. It
+  /// can then lack the losses from while the detector was down.
+  bool may_lack_losses(TimePoint started_at) const {
+    return is_restored_ && state_.base_time < started_at;
+  }
   /// Whether the last table had the contingency outside the main island.
   bool is_on_other_island(ContingencyId contingency) const {
     return std::ranges::binary_search(state_.island_contingencies, contingency);
@@ -87,6 +92,7 @@ class DefaultStamper {
   std::optional<std::pair<TableId, std::uint32_t>> table_layout_;
   std::int64_t written_base_kw_ = 0;
   bool has_changed_ = false;
+  bool is_restored_ = false;
 };
 
 }  // namespace ras

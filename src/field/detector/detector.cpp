@@ -109,6 +109,10 @@ void Detector::report_event(const Detection& detection, TimePoint now) {
       stamper_.stamp(detection, tables_, clock_.get_start_time(), now, roster == nullptr);
   if (event.table.version == default_version) {
     event.default_start = default_stamper_.make_start(event, roster, events_);
+    // After a restart, the partner can also have a roster that this detector still lacks.
+    if (default_stamper_.may_lack_losses(clock_.get_start_time()) && !yields_to_partner(event)) {
+      event.hold += disputed_report_delay;
+    }
   }
   event.max_clock_lead = clock_.get_max_lead();
   if (!clock_.is_confirmed()) {

@@ -8,11 +8,10 @@ namespace {
 
 /// The telemetry of a snapshot can lag a change of the grid by this much.
 constexpr Duration max_telemetry_lag = 2s;
-/// Of RadialSupply::supply_kw: the range of a flow that a parallel branch has taken a part of.
-constexpr double min_shared_flow_share = 0.1;
-constexpr double max_shared_flow_share = 0.8;
-/// Of the same. A flow that has moved further just before the loss shows a fault or a run-down.
-constexpr double max_steady_change_share = 0.05;
+/// A line that has carried power for less can open again with no report.
+constexpr Duration min_parallel_time = 280ms;
+/// A flow up to this multiple of the one that an entry assumes is within the entry's margins.
+constexpr double max_flow_ratio = 1.1;
 
 std::int64_t convert_to_supply_kw(const RadialSupply& supply, std::int32_t flow_kw) {
   return supply.is_reversed ? -std::int64_t{flow_kw} : flow_kw;
@@ -28,8 +27,9 @@ std::optional<std::int32_t> LostSupplyFinder::find_lost_supply_kw(
   if (is_separated(report, now)) {
     return 0;
   }
-  const CachedTable* const table =
-      report.table.version != default_version ? tables_.find(report.table) : nullptr;
+  const CachedTable* const table = report.table.version != default_version
+                                       ? tables_.find(events_.choose_table(report))
+                                       : nullptr;
   const RadialSupply* const supply =
       table != nullptr ? find_radial_supply(table->header.radial_supplies, report.id.contingency)
                        : nullptr;
@@ -40,21 +40,65 @@ std::optional<std::int32_t> LostSupplyFinder::find_lost_supply_kw(
   for (const ContingencyId line : supply->parallel_lines) {
     const std::optional<bool> has_power = losses_.find_has_power(line, now.monotonic);
     if (has_power.value_or(false)) {
-      return supply->is_open ? std::nullopt : std::optional(0);
+      return supply->is_open || has_returned_since(line, now.time - min_parallel_time, now)
+                 ? std::nullopt
+                 : std::optional(0);
     }
     has_unwatched_parallel |= !has_power;
   }
-  if (has_unwatched_parallel) {
-    return has_shared_flow(report, pre_fault_kw, *supply) ? std::optional(0) : std::nullopt;
+  if (const std::int32_t bypassed_kw = find_bypassed_supply_kw(*supply, *table); bypassed_kw > 0) {
+    return bypassed_kw;
   }
   const std::int64_t supply_kw =
       convert_to_supply_kw(*supply, pre_fault_kw.value_or(report.power_kw.value_or(0)));
   const bool is_unmeasured =
       supply->is_open ||
       has_returned_since(supply->line, table->id.snapshot_time - max_telemetry_lag, now);
-  return is_unmeasured && supply_kw > std::max(0, supply->supply_kw)
+  // A branch that this site does not watch can have taken the flow over.
+  return is_unmeasured && !has_unwatched_parallel && supply_kw > std::max(0, supply->supply_kw)
              ? std::optional<std::int32_t>(std::min<std::int64_t>(supply_kw, INT32_MAX))
              : std::nullopt;
+}
+
+std::int32_t LostSupplyFinder::find_bypassed_supply_kw(const RadialSupply& supply,
+                                                       const CachedTable& table) const {
+  const auto events = events_.find_events_since(table.id.snapshot_time);
+  for (const EventRecord& event : events) {
+    const ContingencyId line = event.id.contingency;
+    const RadialSupply* const bypassed = find_radial_supply(table.header.radial_supplies, line);
+    if (bypassed == nullptr || !has_no_lost_supply(event) ||
+        std::ranges::count(supply.parallel_lines, line) == 0) {
+      continue;
+    }
+    // The supplies that have been reported since have had their own shed.
+    const auto& rules = table.content->common.contingencies;
+    std::int64_t supply_kw = bypassed->supply_kw;
+    for (const EventRecord& other : events) {
+      if (!adds_no_deficit(other) && is_behind(rules, other.id.contingency, line)) {
+        supply_kw -= std::max<std::int64_t>(0, get_step_kw(other).value_or(0));
+      }
+    }
+    return static_cast<std::int32_t>(std::max<std::int64_t>(0, supply_kw));
+  }
+  return 0;
+}
+
+bool LostSupplyFinder::is_shed_for(const EventRecord& line, const CachedTable& table) const {
+  const std::vector<RadialSupply>& supplies = table.header.radial_supplies;
+  const RadialSupply* const supply = find_radial_supply(supplies, line.id.contingency);
+  if (supply == nullptr) {
+    return false;
+  }
+  if (has_no_lost_supply(line)) {
+    return std::ranges::any_of(
+        events_.find_events_since(table.id.snapshot_time), [&](const EventRecord& other) {
+          return other.lost_supply_kw > 0 && !other.is_disarmed &&
+                 std::ranges::count(supply->parallel_lines, other.id.contingency) > 0;
+        });
+  }
+  return includes_supplies_behind(supplies, line) && line.power_kw &&
+         static_cast<double>(convert_to_supply_kw(*supply, *line.power_kw)) <=
+             max_flow_ratio * std::max(0, line.lost_supply_kw.value_or(supply->supply_kw));
 }
 
 bool LostSupplyFinder::is_separated(const EventRecord& report, Instant now) const {
@@ -75,30 +119,18 @@ bool LostSupplyFinder::is_separated(const EventRecord& report, Instant now) cons
             has_returned_since(id, line.detected_at, now)) {
           return false;
         }
-        const std::vector<RadialSupply>& supplies = table->header.radial_supplies;
-        const RadialSupply* const supply = find_radial_supply(supplies, line.id.contingency);
-        return is_default ? supply != nullptr && supply->is_default_supply && !line.remaining_kw
-                          : includes_supplies_behind(supplies, line);
+        if (is_default) {
+          const RadialSupply* const supply =
+              find_radial_supply(table->header.radial_supplies, line.id.contingency);
+          return supply != nullptr && supply->is_default_supply && !line.remaining_kw;
+        }
+        // Just after the supply's return, the line's value can lag as much as the table does.
+        const bool is_flow_plausible =
+            !has_returned_since(id, table->id.snapshot_time - max_telemetry_lag, now) ||
+            2 * std::abs(std::int64_t{line.power_kw.value_or(0)}) >= report.power_kw.value_or(0) ||
+            has_no_lost_supply(line);
+        return is_flow_plausible && is_shed_for(line, *table);
       });
-}
-
-bool LostSupplyFinder::has_shared_flow(const EventRecord& report,
-                                       std::optional<std::int32_t> pre_fault_kw,
-                                       const RadialSupply& supply) const {
-  // Another event can have changed the flow.
-  const bool has_other_event =
-      std::ranges::any_of(events_.find_events_since(report.table.snapshot_time - max_telemetry_lag),
-                          [&](const EventRecord& other) { return !is_same_loss(other, report); });
-  if (supply.is_open || supply.supply_kw <= 0 || !report.power_kw || !pre_fault_kw ||
-      has_other_event) {
-    return false;
-  }
-  const auto compute_share = [&](std::int32_t flow_kw) {
-    return static_cast<double>(convert_to_supply_kw(supply, flow_kw)) / supply.supply_kw;
-  };
-  const double share = compute_share(*pre_fault_kw);
-  return share >= min_shared_flow_share && share <= max_shared_flow_share &&
-         std::abs(compute_share(*report.power_kw) - share) <= max_steady_change_share;
 }
 
 bool LostSupplyFinder::has_returned_since(ContingencyId contingency, TimePoint time,

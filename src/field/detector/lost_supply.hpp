@@ -21,9 +21,10 @@ class LostSupplyFinder {
  private:
   /// Whether the report is of a supply for which a radial line's event has just shed.
   bool is_separated(const EventRecord& report, Instant now) const;
-  /// Whether the line's flow shows that a branch that this site does not watch has closed.
-  bool has_shared_flow(const EventRecord& report, std::optional<std::int32_t> pre_fault_kw,
-                       const RadialSupply& supply) const;
+  /// Whether the entry for the line's event, on the table, has shed for all that the line carried.
+  bool is_shed_for(const EventRecord& line, const CachedTable& table) const;
+  /// The supply in the table of a parallel line whose report has relied on this line, or 0.
+  std::int32_t find_bypassed_supply_kw(const RadialSupply& supply, const CachedTable& table) const;
   bool has_returned_since(ContingencyId contingency, TimePoint time, Instant now) const;
 
   const LossDetector& losses_;

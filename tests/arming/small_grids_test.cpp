@@ -89,7 +89,7 @@ TEST_F(SmallGrid, InterconnectorOfAnIslandWithNoGovernorShedsNothingOnTheMainOne
 }
 
 TEST_F(SmallGrid, LossOnAnotherIslandGetsNoReliefOfTheMainOne) {
-  model.branches[1].emergency_rating_mw = 920;
+  model.branches[1].emergency_rating_mw = 940;
   separate_town();
   settings.branch_margin_percent = 5;
   settings.balance_margin_percent = 100;

@@ -123,11 +123,14 @@ def run_and_audit(directory, *arguments, check_safety=None, **options):
     # The report is the last thing that ras-sim writes. Without it, ras-sim itself has failed.
     assert "\nReport: " in result.stdout, output
     records = RunRecords(directory)
+    # A controller raises it for an exception that would otherwise have ended the process.
+    assert not records.find_alarms("computation_failed"), output
     if check_safety:
         check_safety(records)
     causes = "; ".join(line for line in output.splitlines() if line.startswith("test bed:"))
     if not records.summary["passed"]:
         assert set(list_violated_rules(records.summary)) <= DEADLINE_RULES, output
+        assert records.summary["has_only_timing_violations"], output
         stalls_us = sorted(stall["duration_us"] for stall in records.find_records("stalls"))
         latencies_ms = [records.summary[f"{name}_latency_ms"]["max"] for name in ("trip", "report")]
         pytest.skip(
@@ -142,7 +145,7 @@ def run_and_audit(directory, *arguments, check_safety=None, **options):
 
 def run_simulator(scenario_path, output_directory):
     command = [BIN_DIRECTORY / "ras-simulate", scenario_path, "-o", output_directory]
-    return subprocess.run(command, capture_output=True, text=True)
+    return subprocess.run(command, capture_output=True, text=True, timeout=RUN_TIMEOUT_S)
 
 
 def check_simulated_shed_bounds(scenario_path, output_directory):

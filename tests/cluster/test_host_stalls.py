@@ -153,6 +153,8 @@ def test_only_deadlines_that_stalls_cover_are_skipped(
 ) -> None:
     summary = {"passed": False, "rules": {rule: {"violated": 1} for rule in rules}}
     summary |= {"trip_latency_ms": {"max": 101}, "report_latency_ms": {"max": 151}}
+    summary["has_only_timing_violations"] = True
+    (tmp_path / "alarms.jsonl").touch()
     (tmp_path / "summary.json").write_text(json.dumps(summary))
     (tmp_path / "stalls.jsonl").write_text('{"duration_us": 3500}\n')
     result = subprocess.CompletedProcess([], status, output, "")

@@ -96,6 +96,7 @@ def test_merged_records_pass_the_audit_after_a_host_rejoins(tmp_path):
     )
     summary = json.loads((tmp_path / "merged/summary.json").read_text())
     assert summary["passed"], result.stdout
+    assert "computation_failed" not in (tmp_path / "merged/alarms.jsonl").read_text()
     assert [event["event_id"] for event in summary["events"]] == ["0-1", "1-1", "0-2", "1-2"]
     assert summary["promises"]["P2"]["checked"] > 100
 

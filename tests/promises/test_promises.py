@@ -196,9 +196,21 @@ def check_run(files):
     assert find_violations(files) == []
 
 
+def check_full_restoration(files):
+    closes = (r for r in files["breakers"] if r["command"] == "close" and r["operated"])
+    assert {close["feeder"] for close in closes} == set(files["episodes"][0]["tripped_feeders"])
+
+
 def test_real_run_passes_both_checkers(tmp_path):
     records = run_small_scenario(tmp_path, SCENARIO, has_simulated_test=True)
     check_run(read_files(records.directory))
+
+
+def test_real_run_with_a_full_restoration_passes_both_checkers(tmp_path):
+    records = run_small_scenario(tmp_path, RESTORED_SCENARIO, has_simulated_test=True)
+    files = read_files(records.directory)
+    check_run(files)
+    check_full_restoration(files)
 
 
 @pytest.mark.virtual_time
@@ -209,9 +221,7 @@ def test_simulated_run_passes_both_checkers(tmp_path):
 @pytest.mark.virtual_time
 def test_records_have_a_full_restoration_and_no_violation_before_any_is_planted(simulated_files):
     check_run(simulated_files)
-    closes = (r for r in simulated_files["breakers"] if r["command"] == "close" and r["operated"])
-    first_shed = simulated_files["episodes"][0]["tripped_feeders"]
-    assert {close["feeder"] for close in closes} == set(first_shed)
+    check_full_restoration(simulated_files)
 
 
 @pytest.mark.virtual_time

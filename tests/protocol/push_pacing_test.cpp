@@ -11,10 +11,10 @@ TableImage make_image(std::size_t zone_size, FormatLevel level = FormatLevel::le
   return image;
 }
 
-TEST(PushPacing, OnlyALargeTableOfLevel1IsExtended) {
+TEST(PushPacing, OnlyALargeTableOfLevel2IsExtended) {
   EXPECT_EQ(get_push_extension(make_image(60'000)), 0ms);
   EXPECT_GT(get_push_extension(make_image(200'000)), 400ms);
-  EXPECT_EQ(get_push_extension(make_image(200'000, FormatLevel::level_0)), 0ms);
+  EXPECT_EQ(get_push_extension(make_image(200'000, FormatLevel::level_1)), 0ms);
 }
 
 TEST(PushPacing, EachFragmentBoundsTheExtension) {

@@ -69,6 +69,7 @@ class LiveCluster:
         assert status == 0, f"ras-sim up ended with status {status}"
         failures = [line for line in output.splitlines() if line.startswith("FAILURE: ")]
         assert not failures, failures
+        assert "computation_failed" not in (self.output_directory / "log.jsonl").read_text()
 
     def run_step(self, action, *assignments):
         result = run_ras_sim("step", "-o", self.output_directory, action, *assignments)

@@ -50,7 +50,7 @@ class MixedReleases(SchemeInService):
         records = self.read_log(node, "armed", "alarm")
         armed_index = [record["event"] for record in records].index("armed")
         alarms = {record["alarm"] for record in records[armed_index + 1 :] if record["active"]}
-        assert not alarms & {"degraded", "table_stale"}, node
+        assert not alarms & {"degraded", "table_stale", "computation_failed"}, node
         self.stop_nodes([node])
 
     def start_node(self, node, is_upgraded):

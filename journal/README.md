@@ -14,6 +14,7 @@ The [manual](../README.md#documentation) describes the product of today.
 - [One set of timing settings](timing-settings.md)
 - [Whose time the scheme keeps](time-source.md)
 - [Figures of earlier builds](earlier-figures.md)
+- [The target size after the fixes of format level 2](target-size-check.md)
 - [Leads that nobody has followed up](leads.md)
 
 ## Tables

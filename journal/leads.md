@@ -36,9 +36,20 @@ Independent testers (models) noted these on release 0.3 and on the build after i
 - If no share is secure, `ras-study --curtail` reports the fully curtailed state. Such hours gave 43% of the gain in the pilot's AC study.
 - A series whose step changes from 60 to 15 minutes is weighted as if all steps were 15, with no note: 42 h for 96.
 
+## The controllers, the trip path and the checks
+
+- The search of zone caps has no limit on its work, and a substation evaluates every live event again for each notice (read).
+- An early trip's selection is relabelled with the winning version even if that does not select it (read).
+- The audit takes a report's `lost_supply_kw` from the history. A false 0 would remove that event's due trips from its checks, so it needs a comparison with the plant (read).
+- Without real-time priority, a test's own load can stop the stall-free clock, and so hide lateness (read).
+- A feeder that trips for another event ID than its entry's raises `shed_incomplete` for 100 ms.
+- In `tests/promises`, the restoration starts at 6 s on processes, and at 14 s in the simulator.
+- A fix of the two roster bugs passed their cases, but made `broad` seed 44 exceed its entry by the known storm across two tables. It was withdrawn.
+
 ## Not tried
 
 - The switch and units for pairs on over 39 substations, on a public grid, or with two releases.
+- Independent attempts on the real system to break these fixes: withdrawn commands with bouncing contacts, surplus margins, base overloads, the drift of dead zones, the bounded search, elections, the EMS client, the importers and the monitor-only switch.
 - libiec61850 and tshark as GOOSE peers, and an independent COMTRADE reader.
 - The limits of 10,000 events and 8 MiB of traces, and a snapshot transfer at rated size.
 
@@ -72,3 +83,13 @@ These broke a promise in `ras-simulate` on release 0.3, commit 28c30d55. Any new
 | `broad` | 330179 |
 | `focused` | 330037, 330050, 330114, 330181, 330185, 41001, 41035 |
 | `units` | 41045, 41065, and 32005, in which a detector reported 60.3 MW for a loss of 52.4, 1.1 s after a step of the load |
+
+These broke one on commit 29aaae70. The first three are among the tests' seeds, and pass since only because their schedule has moved.
+
+| mix | seed | finding |
+| --- | --- | --- |
+| `broad` | 11 | Relief 4.6 MW over its bound, on a version whose losses had returned, after a shed by the local default |
+| `broad` | 26 | 35.8 MW outside the stored entry. Neither detector's report was held, and they probably differ in power |
+| `broad` | 35 | A make-up over its bound, after 200 MW of the frequency loop |
+
+On commit f56aced7, `focused` 881014 has a trip at 281 ms and 881021 a wrong power, and `broad` 881002 and 881036 exceed a bound.

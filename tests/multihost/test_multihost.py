@@ -9,7 +9,6 @@ import pytest
 from cluster_support import (
     RAS_SIM,
     RUN_TIMEOUT_S,
-    RunRecords,
     check_simulated_shed_bounds,
     run_ras_sim,
     write_small_scenario,
@@ -105,8 +104,9 @@ def test_merged_records_pass_the_audit_after_a_host_rejoins(tmp_path):
     # Any host's breakers can name a version that no episode has, so every archived one is kept.
     archives = {name: list_archived_versions(tmp_path / name) for name in (*processes, "merged")}
     assert archives["merged"] == set().union(*archives.values())
-    episodes = RunRecords(tmp_path / "merged").find_records("episodes")
-    assert min(archives["south"]) < episodes[0]["version"] - 1
+    # Only the leader's host archives each push, and any controller can be the leader.
+    last_version = read_last_version(tmp_path / "merged")
+    assert archives["merged"] & set(range(last_version - 4, last_version - 1))
 
     # The same records fall short of a scenario with more telemetry.
     heavier_path = write_small_scenario(

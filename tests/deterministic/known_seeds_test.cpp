@@ -71,7 +71,7 @@ TEST(KnownSeed, UnitsOwnLossInAStormIsNotStoredAsCommanded) {
   Scenario scenario = parse_scenario(generate_scenario(620045, FaultMix::units));
   std::erase_if(scenario.steps, [](const Step& step) { return step.time > 16s; });
   scenario.duration = 20s;
-  EXPECT_KNOWN_BUG(is_rule_kept("P7 true cause", std::move(scenario)));
+  EXPECT_KNOWN_BUG(is_rule_kept("P7 true cause", scenario));
 }
 
 TEST(KnownSeed, UnitThatOpensDuringAnotherLossStaysWithinItsEntry) {

@@ -23,3 +23,8 @@ restored, and three losses follow within 190 ms. Release 0.3 (28c30d55) and comm
 ## Reading
 
 No run had a wrong trip or a lost record. The hypervisor disturbed five of the six, so they show no collapse, but no gain either. The one undisturbed run had a table every 2 s.
+
+## The rated size
+
+On commit 62203fea and an idle host, `make demo` passed: 22 events, 3,846 trips with the slowest at 86 ms, and none of 7 episodes insecure. Its stepped restorations do not finish between its losses, so it prints warnings.
+On stressed case1354pegase with 720 contingencies and 8 cores, the longest gap between tables after the largest loss and its restoration was 3.9 s in one run, against 38 to 40 s in release 0.3.

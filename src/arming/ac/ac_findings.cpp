@@ -6,6 +6,7 @@
 #include "arming/reporting/generator_advice.hpp"
 #include "arming/types/alarm_text.hpp"
 #include "base/parallel_for.hpp"
+#include "base/phase_marks.hpp"
 #include "base/sort_unique.hpp"
 #include "scheme/table/entry.hpp"
 
@@ -169,7 +170,9 @@ ComputedTable compute_corrected_table(const GridModel& model, const GridSnapshot
                            is_same_state(model, *findings.point, point, max_guarded_change_share);
   options.ac_corrections = uses_guards ? &*findings.guarded_corrections : &findings.corrections;
   ComputedTable computed = compute_table(model, snapshot, settings, options);
+  mark_phase_end("cleanup");
   report_findings(model, settings, findings, point, options.thread_count, computed);
+  mark_phase_end("ac_report");
   return computed;
 }
 

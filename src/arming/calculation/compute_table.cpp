@@ -20,6 +20,7 @@
 #include "arming/units/available_units.hpp"
 #include "arming/units/unit_search.hpp"
 #include "base/parallel_for.hpp"
+#include "base/phase_marks.hpp"
 #include "base/sort_unique.hpp"
 
 namespace ras {
@@ -119,6 +120,7 @@ class TableCalculation {
   }
 
   ComputedTable compute() {
+    mark_phase_end("setup");
     const ShedOrder order = build_outages_and_order();
     for (const ContingencyId line : radial_lines_.get_lines()) {
       balance_.skip_separated_load(line, std::span(order.feeders).first(order.available_count));
@@ -129,14 +131,17 @@ class TableCalculation {
     describe_state(details);
     const KeptSingles kept = follow_kept_plan(details);
     SinglePlanner planner = plan_singles(draft, kept);
+    mark_phase_end("singles");
     if (unit_trips_) {
       planner.arm_units(candidates_, options_.thread_count, options_.max_excess_work_count);
     }
+    mark_phase_end("units");
     if (options_.next_plan != nullptr) {
       *options_.next_plan = start_plan(details, settings_);
     }
     ExcessProof proof{options_.max_excess_work_count};
     planner.trim_singles(options_.next_plan, options_.thread_count, proof);
+    mark_phase_end("trim");
     std::optional<PairUnitPlanner> pair_units;
     if (unit_trips_) {
       pair_units.emplace(draft, *unit_trips_, limits_, balance_);
@@ -145,10 +150,13 @@ class TableCalculation {
                                                balance_.list_insecure_cases(order.available_mw),
                                                pair_units ? &*pair_units : nullptr, proof);
 
+    mark_phase_end("other_sets");
     export_table(draft, options_.thread_count, computed);
+    mark_phase_end("export");
     const double safe_surplus_mw = compute_safe_surplus_mw(model_, snapshot_);
     add_storm_budget(draft, limits_, safe_surplus_mw, proof, options_.thread_count,
                      computed.table.common);
+    mark_phase_end("storm_budget");
     ShedLimits present_limits = limits_;
     present_limits.surplus_mw = safe_surplus_mw;
     if (options_.format_level >= FormatLevel::level_2 && options_.includes_combinations) {
@@ -159,6 +167,7 @@ class TableCalculation {
       computed.table.common.storm.margins =
           compute_surplus_margins(draft, present_limits, proof, options_.thread_count);
     }
+    mark_phase_end("surplus_margins");
     if (options_.uses_level_1_rule()) {
       add_signed_balance(model_, settings_, order, balance_, limits_, computed.table.common);
       assign_balance_loads(computed.table);
@@ -179,6 +188,7 @@ class TableCalculation {
     sort_unique(summary.insecure_cases);
     const IslandEntries islands(model_, snapshot_, settings_, options_, separated_);
     islands.replace_insecure_cases(summary.insecure_cases);
+    mark_phase_end("overfrequency");
     report_table(model_, settings_, solution_, balance_, draft, summary, details);
     details.import_mw =
         float(compute_import_mw(model_, power_flow_, solution_.generator_output_mw));
@@ -194,13 +204,16 @@ class TableCalculation {
                           computed.table.common);
     }
     islands.add_to_table(computed);
+    mark_phase_end("report");
     if (options_.includes_combinations) {
       secure_named_groups(model_, settings_, options_, order.unit_mw, computed);
     }
+    mark_phase_end("named_groups");
     report_shortfalls(model_, power_flow_, options_, computed, reuse_kept_advice(kept, details));
     if (options_.next_plan != nullptr) {
       store_advice(details, *options_.next_plan);
     }
+    mark_phase_end("advice");
     return computed;
   }
 
@@ -265,6 +278,7 @@ class TableCalculation {
     while (true) {
       outages_.emplace(model_, power_flow_, point_, solution_, settings_,
                        make_outage_options(unrelieved_branches));
+      mark_phase_end("outages");
       if (!settings_.zone_caps_mw.empty()) {
         uses_ = uncapped_uses;
         limit_capped_zones();
@@ -272,6 +286,7 @@ class TableCalculation {
       ShedOrder order = make_order();
       const std::vector<std::uint32_t> branches =
           list_unrelieved_branches(*outages_, order, optional_relief_share * limits_.surplus_mw);
+      mark_phase_end("order");
       if (branches.empty()) {
         return order;
       }

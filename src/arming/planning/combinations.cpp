@@ -9,6 +9,7 @@
 #include "arming/analysis/triple_search.hpp"
 #include "arming/planning/kept_pairs.hpp"
 #include "base/parallel_for.hpp"
+#include "base/phase_marks.hpp"
 #include "base/sort_unique.hpp"
 
 namespace ras {
@@ -93,15 +94,20 @@ class CombinationSearch {
 
   void run(ExcessProof& proof) {
     std::vector<ContingencySet> pairs = list_dependent_pairs();
+    mark_phase_end("pair_filter");
     secure_pairs(pairs);
+    mark_phase_end("pair_programs");
     sort_pairs(pairs);
     if (pair_units_ != nullptr) {
       pair_units_->arm_pairs(summary_.insecure_cases, options_, kept_);
     }
+    mark_phase_end("pair_units");
     reduce_pair_terms(proof);
+    mark_phase_end("pair_excess");
     if (options_.next_plan != nullptr) {
       store_pairs(*options_.next_plan);
     }
+    mark_phase_end("pair_plan");
     amendments_.clear();
     const bool has_triples = search_triples(pairs);
     if (!has_triples && options_.amends_coupled_triples) {
@@ -109,6 +115,7 @@ class CombinationSearch {
     } else if (!has_triples) {
       restore_triples(pairs);
     }
+    mark_phase_end("triples");
     if (options_.next_plan != nullptr) {
       options_.next_plan->defers_triples = !has_triples;
     }
@@ -132,6 +139,7 @@ class CombinationSearch {
     process_cases(pairs, screen_batching, [&](auto& verifier, const auto& pair, auto& results) {
       kept.check_pair(verifier, pair, results);
     });
+    mark_phase_end("pair_screen");
     const std::vector<ContingencySet> due_pairs = kept.extract_due_pairs(
         reviewed_pairs_,
         std::max(min_pair_review_count, participants_.size() / participants_per_pair_review));

@@ -6,6 +6,7 @@
 #include "arming/network/radial_supplies.hpp"
 #include "arming/optimization/default_entry.hpp"
 #include "arming/optimization/table_plan.hpp"
+#include "base/phase_marks.hpp"
 #include "scheme/protocol/table_image.hpp"
 #include "scheme/table/entry.hpp"
 
@@ -154,7 +155,9 @@ Computation TableCalculator::make_leader_table(const TableInputs& inputs, Propos
             publish_import_limit(model, import_limit, revisions, snapshot->time, computed);
             TableHeader header = base_header;
             complete_header(model, *snapshot, settings->settings, credited, computed, header);
+            mark_phase_end("header");
             StoredTable stored = make_stored_table(computed, id, header, settings->revision);
+            mark_phase_end("encoding");
             return ComputationResult{.command = CommitTable{std::move(stored)},
                                      .details = std::move(computed.details),
                                      .table_plan = next_plan};

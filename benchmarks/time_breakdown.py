@@ -3,7 +3,7 @@
 Usage: python3 -m benchmarks.time_breakdown OUTPUT_DIRECTORY [-- COMMAND...]
 
 COMMAND is a `ras-sim run` or `ras-sim host` that writes to OUTPUT_DIRECTORY. Without it, only the
-records of a finished run are read.
+records of a finished run, or of `ras-sim merge`, are read.
 """
 
 import json
@@ -15,6 +15,7 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -25,6 +26,8 @@ from benchmarks.process_usage import (
 )
 
 SAMPLE_DURATION_S = 20
+# A table that ends this soon after a step of the scenario is not steady.
+TRANSIENT_DURATION_US = 10_000_000
 TICK_S = 1 / os.sysconf("SC_CLK_TCK")
 # Indices into /proc/PID/stat, after the command's name.
 TICK_FIELDS = {"user": 11, "kernel": 12}
@@ -126,6 +129,34 @@ def print_phase(name: str, times_us: Iterable[float]) -> None:
         print(f"| {name} | {len(times):,} |", *(f"{value / 1000:,.1f} |" for value in quantiles))
 
 
+def list_leader_computations(lines: dict[str, list[Record]]) -> list[Record]:
+    """Return the first statistics line that shows each of the leaders' tables."""
+    leader, durations_us, computations = None, {}, []
+    for line in sorted(lines["leader"] + lines["telemetry"], key=lambda line: line["time_us"]):
+        if line["event"] == "leader":
+            leader = line["node"]
+        elif line["table_computation_us"] != durations_us.get(line["node"], 0):
+            durations_us[line["node"]] = line["table_computation_us"]
+            if line["node"] == leader:
+                computations.append(line)
+    return computations
+
+
+def print_leader_phases(directory: Path, lines: dict[str, list[Record]], start_us: int) -> None:
+    step_times = [step["time_us"] for step in read_records(directory, "steps")]
+    durations_us: dict[bool, list[int]] = {False: [], True: []}
+    for line in list_leader_computations(lines):
+        duration_us, end_us = line["table_computation_us"], line["time_us"]
+        if end_us >= start_us:
+            is_transient = any(
+                0 <= end_us - time_us <= TRANSIENT_DURATION_US + duration_us
+                for time_us in step_times
+            )
+            durations_us[is_transient].append(duration_us)
+    print_phase("The leader computes a steady table", durations_us[False])
+    print_phase("The same, within 10 s of a step", durations_us[True])
+
+
 def print_table_phases(directory: Path) -> None:
     lines: dict[str, list[Record]] = defaultdict(list)
     for line in read_records(directory, "log"):
@@ -140,6 +171,10 @@ def print_table_phases(directory: Path) -> None:
     print_phase("A node is armed, since the first start", (t - start_us for t in armed.values()))
     if push_times:
         print_phase("The same, since the first push", (t - push_times[0] for t in armed.values()))
+    description = directory / "run.json"
+    run = json.loads(description.read_text()) if description.exists() else {}
+    scenario_start_us = run.get("start_time_us", start_us)
+    print_leader_phases(directory, lines, scenario_start_us)
     print_phase(
         "A controller computes a table",
         filter(None, (line["table_computation_us"] for line in lines["telemetry"])),
@@ -152,7 +187,9 @@ def print_table_phases(directory: Path) -> None:
         "It is pushed, since its activation",
         (line["time_us"] - line["activation_time_us"] for line in pushes.values()),
     )
-    print_phase("Between pushes", (b - a for a, b in zip(push_times, push_times[1:], strict=False)))
+    print_phase(
+        "Between pushes", (b - a for a, b in pairwise(push_times) if b >= scenario_start_us)
+    )
 
 
 def print_event_phases(directory: Path) -> None:
@@ -189,7 +226,11 @@ def print_link_use(directory: Path) -> None:
 
 def print_emulator_lateness(directory: Path) -> None:
     print("\n| class | received | delivered | late, ms: half | 99% |\n" + "| --- " * 5 + "|")
-    for name, counts in json.loads((directory / "run.json").read_text())["emulator"].items():
+    classes = json.loads((directory / "run.json").read_text())["emulator"]
+    if "protection" not in classes:
+        # A merged run has each host's classes.
+        classes = {f"protection on {host}": own["protection"] for host, own in classes.items()}
+    for name, counts in classes.items():
         print(
             f"| {name} | {counts['received']:,} | {counts['delivered']:,} "
             f"| {counts['lateness_p50_us'] / 1000:.1f} | {counts['lateness_p99_us'] / 1000:.1f} |"

@@ -75,6 +75,18 @@ def make_scenario(arguments: argparse.Namespace, seed: int) -> Table:
     return {"seed": seed, "duration_s": math.ceil(start_s), "step": steps}
 
 
+def run_scenario(scenario: Table, directory: Path, is_real: bool) -> int:
+    """Returns the exit status of the run."""
+    directory.mkdir(parents=True, exist_ok=True)
+    scenario_path = directory / "scenario.toml"
+    scenario_path.write_text(format_scenario(scenario))
+    program = [BIN_DIRECTORY / "ras-sim", "run"] if is_real else [BIN_DIRECTORY / "ras-simulate"]
+    with (directory / "output.txt").open("w") as output:
+        return subprocess.call(
+            [*program, scenario_path, "-o", directory], stdout=output, stderr=output
+        )
+
+
 def read_records(path: Path) -> list[Table]:
     return [json.loads(line) for line in path.read_text().splitlines()]
 
@@ -157,18 +169,7 @@ def main() -> int:
     totals = Totals()
     for seed in range(arguments.first_seed, arguments.first_seed + arguments.seed_count):
         directory = arguments.output_directory / f"{arguments.condition}-{seed}"
-        directory.mkdir(parents=True, exist_ok=True)
-        scenario_path = directory / "scenario.toml"
-        scenario_path.write_text(format_scenario(make_scenario(arguments, seed)))
-        program = (
-            [BIN_DIRECTORY / "ras-sim", "run"]
-            if arguments.real
-            else [BIN_DIRECTORY / "ras-simulate"]
-        )
-        with (directory / "output.txt").open("w") as output:
-            status = subprocess.call(
-                [*program, scenario_path, "-o", directory], stdout=output, stderr=output
-            )
+        status = run_scenario(make_scenario(arguments, seed), directory, arguments.real)
         print(f"seed {seed}: exit status {status}", flush=True)
         add_run(directory, totals)
         add_changes(directory, totals)

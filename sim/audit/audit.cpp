@@ -49,7 +49,7 @@ RunRecords read_run_records(const std::filesystem::path& directory) {
         }
       }
     } else if (const auto path = directory / (kind + ".jsonl");
-               (kind != "drops" && kind != "actuators") || exists(path)) {
+               (kind != "drops" && kind != "actuators" && kind != "log") || exists(path)) {
       read_json_lines(path, handle);
     }
   };

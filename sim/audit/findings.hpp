@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.hpp"
 #include "base/time.hpp"
 #include "sim/audit/physical_outcome.hpp"
 
@@ -57,6 +58,7 @@ struct LossFigures {
   std::size_t target_count = 0;
   /// Of the last reachable target.
   std::optional<Duration> latency;
+  NodeId last_substation;
   Duration max_floor{};
   /// The entry and the shed in MW, if the loss is the first of an episode.
   std::optional<std::pair<double, double>> episode_mw;

@@ -51,6 +51,7 @@ class RecordReader {
     read_kind("frequency", &RecordReader::add_sample);
     read_kind("alarms", &RecordReader::add_alarm);
     read_kind("stalls", &RecordReader::add_stall);
+    read_kind("log", &RecordReader::add_log_line);
     run_.physical_outcome = read_physical_outcome(run_.grid.frequency, source);
     return std::move(run_);
   }
@@ -407,6 +408,19 @@ class RecordReader {
     const Duration duration(record.at("duration_us").get<std::uint32_t>());
     if (record.value("external", false)) {
       run_.stalls.add_stall(record.at("core"), {time, time + duration});
+    }
+  }
+
+  void add_log_line(const json& record) {
+    const std::string kind = record.value("event", "");
+    if (kind == "trip_wait") {
+      run_.logged_waits.push_back({read_time(record), read_node(record.at("node")),
+                                   record.at("cause"),
+                                   Duration(record.at("wait_us").get<std::int64_t>())});
+    } else if (kind == "loss") {
+      if (const auto id = parse_event_id(record.value("event_id", ""))) {
+        run_.logged_reports.push_back({read_time(record), id->contingency});
+      }
     }
   }
 

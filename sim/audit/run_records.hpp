@@ -153,6 +153,20 @@ struct Report {
   const Loss* history_loss = nullptr;
 };
 
+/// A trip_wait line of log.jsonl.
+struct LoggedWait {
+  TimePoint time{};
+  NodeId node;
+  std::string cause;
+  Duration duration{};
+};
+
+/// A detector's loss line of log.jsonl.
+struct LoggedReport {
+  TimePoint time{};
+  ContingencyId contingency = 0;
+};
+
 /// One line of physics.jsonl: how the grid fared after a group of losses.
 struct Outcome {
   std::vector<const Loss*> losses;
@@ -253,6 +267,8 @@ struct RunRecords {
   std::vector<UnitCommand> unit_commands;
   /// By generator, in time order.
   std::vector<std::vector<Report>> unit_reports;
+  std::vector<LoggedWait> logged_waits;
+  std::vector<LoggedReport> logged_reports;
   std::vector<Outcome> outcomes;
   PhysicalOutcome physical_outcome;
   /// The losses of physics.jsonl that no relay recorded.

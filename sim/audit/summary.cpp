@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/time_units.hpp"
+#include "sim/audit/trip_waits.hpp"
 
 namespace ras::sim::audit {
 namespace {
@@ -63,6 +64,11 @@ Json list_events(const RunRecords& run, const Findings& findings) {
     if (figures.latency) {
       item["latency_ms"] = to_milliseconds(*figures.latency);
       item["floor_ms"] = to_milliseconds(figures.max_floor);
+      if (const Duration overhead = compute_overhead(loss, figures);
+          overhead > max_prompt_overhead) {
+        item["overhead_ms"] = to_milliseconds(overhead);
+        item["wait_cause"] = find_wait_cause(run, loss, figures);
+      }
     }
     if (figures.episode_mw) {
       item["episode_entry_mw"] = figures.episode_mw->first;
@@ -71,6 +77,21 @@ Json list_events(const RunRecords& run, const Findings& findings) {
     list.push_back(std::move(item));
   }
   return list;
+}
+
+Json count_wait_causes(const Json& events) {
+  Json causes = Json::object();
+  for (const Json& event : events) {
+    if (event.contains("wait_cause")) {
+      Json& cause = causes
+                        .emplace(event.at("wait_cause").get<std::string>(),
+                                 Json{{"count", 0}, {"max_ms", 0.0}})
+                        .first.value();
+      cause["count"] = cause.at("count").get<int>() + 1;
+      cause["max_ms"] = std::max(cause.at("max_ms"), event.at("overhead_ms"));
+    }
+  }
+  return causes;
 }
 
 Json convert_counts(const RuleCounts& counts) {
@@ -163,8 +184,7 @@ Json make_summary(const RunRecords& run, const Findings& findings) {
   for (const auto& [index, figures] : findings.losses) {
     if (figures.latency) {
       event_latencies.push_back(*figures.latency);
-      const Loss& loss = run.losses[index];
-      event_overheads.push_back(*figures.latency - figures.max_floor - (loss.voted_at - loss.time));
+      event_overheads.push_back(compute_overhead(run.losses[index], figures));
     }
   }
   summary["trip_latency_ms"] = summarize_distribution(findings.trip_latencies);
@@ -179,6 +199,7 @@ Json make_summary(const RunRecords& run, const Findings& findings) {
   summary["trip_latency_histogram"] = make_histogram(findings.trip_latencies);
   summary["report_latency_histogram"] = make_histogram(findings.report_latencies);
   summary["events"] = list_events(run, findings);
+  summary["wait_causes"] = count_wait_causes(summary.at("events"));
   return summary;
 }
 
@@ -197,6 +218,10 @@ std::string format_summary(const Json& summary, const PhysicalOutcome& outcome,
       text += fmt::format("{:>8}", format_number(value, key == "count" ? 0 : 2));
     }
     text += "\n";
+  }
+  for (const auto& [name, cause] : summary.at("wait_causes").items()) {
+    text += fmt::format("{} events waited, for up to {} ms: {}\n", cause.at("count").dump(),
+                        format_number(cause.at("max_ms"), 1), name);
   }
   return fmt::format("{}\n{}\n{}{}\n", text, format_promises(summary),
                      format_violations(summary, max_violation_count),

@@ -212,7 +212,10 @@ void record_latency(const Audit& audit, const Loss& loss, NodeId substation, Tim
       floor != loss.floors.end() && floor->second) {
     LossFigures& figures = audit.findings.losses[loss.index];
     audit.findings.trip_latencies.push_back(time - loss.time);
-    figures.latency = std::max(figures.latency, std::optional(time - loss.time));
+    if (figures.latency < time - loss.time) {
+      figures.latency = time - loss.time;
+      figures.last_substation = substation;
+    }
     figures.max_floor = std::max(figures.max_floor, *floor->second);
   }
 }

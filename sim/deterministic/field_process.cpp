@@ -108,6 +108,13 @@ void FieldProcess::execute_actions() {
   for (const AlarmChange& change : actions.alarms) {
     record_alarm(field_alarm_names[static_cast<std::size_t>(change.alarm)], change.is_active);
   }
+  for (const auto& [event, cause, duration] : actions.waits) {
+    world_.add_record("log", {{"node", to_string(id_)},
+                              {"event", "trip_wait"},
+                              {"event_id", to_string(event)},
+                              {"cause", to_string(cause)},
+                              {"wait_us", duration / 1us}});
+  }
   if (actions.has_become_armed) {
     world_.armed_nodes.insert(id_);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "field/table_decoding.hpp"
+#include "field/trip_wait.hpp"
 #include "scheme/protocol/routing.hpp"
 
 namespace ras {
@@ -29,6 +30,7 @@ struct FieldActions {
   std::vector<AlarmChange> alarms;
   /// The losses that a detector has reported, for its log.
   std::vector<EventId> losses;
+  std::vector<TripWait> waits;
   /// Set once, when the node first holds an active table.
   bool has_become_armed = false;
   /// FieldNode::get_event_sources has changed.
@@ -41,6 +43,7 @@ struct FieldActions {
     decodings.clear();
     alarms.clear();
     losses.clear();
+    waits.clear();
     has_become_armed = false;
     has_new_event_sources = false;
   }

@@ -57,6 +57,15 @@ TEST_F(EarlyTrips, OnlyAFeederThatACandidateOmitsWaitsForTheHold) {
   EXPECT_THAT(take_commands(), ElementsAre("2 table 6 0-1"));
 }
 
+TEST_F(EarlyTrips, OnlyTheTripThatWaitsIsLoggedWithItsCause) {
+  const EventRecord event = make_held_event(6);
+  deliver(detector_a, EventNotice{event});
+  EXPECT_THAT(node->get_actions().waits, IsEmpty());
+  advance_to(now + 75ms);
+  EXPECT_THAT(node->get_actions().waits,
+              ElementsAre(testing::FieldsAre(event.id, WaitCause::differing_candidates, 75ms)));
+}
+
 TEST_F(EarlyTrips, HeldTargetIsOnTimeDespiteAStallAtTheEndOfItsHold) {
   const EventRecord event = make_held_event(6);
   deliver(detector_a, EventNotice{event});

@@ -407,6 +407,11 @@ void FieldDaemon::execute_actions() {
   for (const EventId& event : actions.losses) {
     log_.write("loss", {{"event_id", to_string(event)}});
   }
+  for (const auto& [event, cause, duration] : actions.waits) {
+    log_.write(
+        "trip_wait",
+        {{"event_id", to_string(event)}, {"cause", to_string(cause)}, {"wait_us", duration / 1us}});
+  }
   if (actions.has_new_event_sources) {
     update_accepted_detectors();
   }

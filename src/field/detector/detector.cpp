@@ -131,6 +131,14 @@ void Detector::report_event(const Detection& detection, TimePoint now) {
   }
   broadcaster_.add_event(event, now, detection.pre_fault_kw);
   actions_.losses.push_back(event.id);
+  if (event.table.version != default_version && event.hold > Duration{} &&
+      event.candidate_mask == 0) {
+    const WaitCause lease_cause =
+        stamper_.get_lease_holder().has_grant() ? WaitCause::expired_lease : WaitCause::no_lease;
+    actions_.waits.push_back({event.id,
+                              detection.is_power_disputed ? WaitCause::disputed_power : lease_cause,
+                              event.hold});
+  }
   // The controllers hear the broadcast too, so the acknowledged copy can follow the trips.
   confirmations_.add_event(event, now + timing::trip_deadline);
   journal_.review_queue(now);

@@ -18,6 +18,8 @@ class LeaseHolder {
     return lease_.id != LeaseId{} ? std::optional(lease_.id) : std::nullopt;
   }
 
+  /// Whether this detector has a lease, and is not excluded from it.
+  bool has_grant() const { return lease_.id != LeaseId{} && lease_.is_granted_to(detector_index_); }
   /// Whether the lease shows that no version after this one was active at the time.
   bool is_latest_version(Version version, TimePoint time) const;
   /// Shortens the full hold of event, which names a version, as far as the lease allows. Returns

@@ -63,7 +63,7 @@ bool EarlyTargets::list_possible_tables(const EventLog& log,
       }
       found_mask |= bit;
     }
-    if (mask == 0 || found_mask != mask) {
+    if (found_mask != mask) {
       return false;
     }
   }
@@ -73,6 +73,9 @@ bool EarlyTargets::list_possible_tables(const EventLog& log,
 bool EarlyTargets::keep_common_targets(const EventLog& log, const EventRecord& event,
                                        const CachedTable& table, const TableStore& tables,
                                        TargetSelector& selector) {
+  if (feeders_.empty() && units_.empty()) {
+    return false;
+  }
   const EventPrefix prefix{table.id,
                            {log.find_events_since(table.id.snapshot_time).data(), &event + 1}};
   const TableFinder find_table = tables.make_table_finder();
@@ -84,7 +87,7 @@ bool EarlyTargets::keep_common_targets(const EventLog& log, const EventRecord& e
     keep_listed_ids(selector.select_unit_targets(log, prefix, content, find_table), units_);
   }
   return !(feeders_.empty() && units_.empty()) &&
-         !selector.is_relief_in_doubt(content.common, prefix.events);
+         selector.is_relief_in_doubt(content.common, prefix.events);
 }
 
 std::uint16_t EarlyTargets::get_version_mask(Version named_version) const {
@@ -95,23 +98,35 @@ std::uint16_t EarlyTargets::get_version_mask(Version named_version) const {
   return mask;
 }
 
-void EarlyTargets::select_targets(const EventLog& log, const EventPrefix& prefix,
-                                  std::span<const EventRecord> held_events,
-                                  const TableStore& tables, TargetSelector& selector) {
+WaitCause EarlyTargets::select_targets(const EventLog& log, const EventPrefix& prefix,
+                                       std::span<const EventRecord> held_events,
+                                       const TableStore& tables, TargetSelector& selector) {
   feeders_.assign(own_feeders_.begin(), own_feeders_.end());
   units_.assign(own_units_.begin(), own_units_.end());
   possible_tables_.clear();
-  const EventRecord& event = prefix.events.back();
-  const auto leaves_targets = [&](const CachedTable* table) {
-    return !is_covered(table->id, held_events.front()) &&
-           keep_common_targets(log, event, *table, tables, selector);
-  };
-  if (event.id.is_test || !add_table(prefix.table, tables) ||
-      !list_possible_tables(log, held_events, tables) ||
-      !std::ranges::all_of(possible_tables_, leaves_targets)) {
+  const auto hold_all_targets = [&](WaitCause cause) {
     feeders_.clear();
     units_.clear();
+    return cause;
+  };
+  const EventRecord& event = prefix.events.back();
+  if (event.id.is_test || std::ranges::any_of(held_events, [](const EventRecord& held) {
+        return held.hold > Duration{} && held.candidate_mask == 0;
+      })) {
+    return hold_all_targets(WaitCause::unknown_candidates);
   }
+  if (!add_table(prefix.table, tables) || !list_possible_tables(log, held_events, tables)) {
+    return hold_all_targets(WaitCause::missing_candidate);
+  }
+  for (const CachedTable* const table : possible_tables_) {
+    if (is_covered(table->id, held_events.front())) {
+      return hold_all_targets(WaitCause::covering_candidate);
+    }
+    if (keep_common_targets(log, event, *table, tables, selector)) {
+      return hold_all_targets(WaitCause::storm_budget);
+    }
+  }
+  return WaitCause::differing_candidates;
 }
 
 }  // namespace ras

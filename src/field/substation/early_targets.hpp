@@ -4,6 +4,7 @@
 // See scheme/protocol/lease.hpp.
 
 #include "field/table_store.hpp"
+#include "field/trip_wait.hpp"
 
 namespace ras {
 
@@ -14,10 +15,10 @@ class EarlyTargets {
   EarlyTargets(std::span<const FeederId> own_feeders, std::span<const UnitId> own_units);
 
   /// held_events are the prefix's events from the first whose hold has not ended. Selects nothing
-  /// unless tables has every version that can win.
-  void select_targets(const EventLog& log, const EventPrefix& prefix,
-                      std::span<const EventRecord> held_events, const TableStore& tables,
-                      TargetSelector& selector);
+  /// unless tables has every version that can win. Returns why the event's other targets wait.
+  WaitCause select_targets(const EventLog& log, const EventPrefix& prefix,
+                           std::span<const EventRecord> held_events, const TableStore& tables,
+                           TargetSelector& selector);
   /// In ascending order, and valid until the next call of select_targets.
   std::span<const FeederId> get_feeders() const { return feeders_; }
   std::span<const UnitId> get_units() const { return units_; }
@@ -26,7 +27,7 @@ class EarlyTargets {
   std::uint16_t get_version_mask(Version named_version) const;
 
  private:
-  /// Keeps the targets that the event has on the table. Returns whether any are left.
+  /// Keeps the targets that the event has on the table. Returns whether its relief is in doubt.
   bool keep_common_targets(const EventLog& log, const EventRecord& event, const CachedTable& table,
                            const TableStore& tables, TargetSelector& selector);
   /// Each returns false if tables lacks one of the versions, or they are not known.

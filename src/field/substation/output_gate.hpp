@@ -21,6 +21,8 @@ class OutputGate {
     }
     return !is_blocking();
   }
+  /// Of the commands that the shell has not taken yet.
+  std::size_t get_command_count() const { return commands_.size(); }
   void reserve_commands(std::size_t count) { commands_.reserve(count); }
 
   bool is_blocking() const { return switch_.is_monitor_only; }

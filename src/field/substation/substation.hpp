@@ -104,8 +104,9 @@ class SubstationNode final : public FieldNode {
   Duration controller_heard_at_{};
   Duration fragment_received_at_;
 
-  const SubstationContext context_{clock_,    tables_,  events_,  table_receiver_, confirmations_,
-                                   breakers_, journal_, outputs_, selections_,     units_};
+  const SubstationContext context_{clock_,         tables_,   events_,       table_receiver_,
+                                   confirmations_, breakers_, journal_,      outputs_,
+                                   selections_,    units_,    actions_.waits};
   QuotaReplacer quota_replacer_{context_, local_default_};
   FrequencyLoop frequency_loop_{context_, local_default_};
   TripEngine trips_{context_, local_default_, quota_replacer_};

@@ -20,6 +20,7 @@ struct SubstationContext {
   OutputGate& outputs;
   SelectionLog& selections;
   UnitBank& units;
+  std::vector<TripWait>& waits;
 };
 
 }  // namespace ras

@@ -62,6 +62,7 @@ TripEngine::TripEngine(const SubstationContext& context, DefaultEngine& local_de
   unit_selection_.reserve(context.units.get_units().size());
   selection_.reserve(2 * context.breakers.get_feeders().size());
   live_events_.reserve(reserved_event_count);
+  context.waits.reserve(context.breakers.get_feeders().size() + context.units.get_units().size());
 }
 
 void TripEngine::reserve_for_table(const CachedTable& table) {
@@ -76,10 +77,12 @@ bool TripEngine::is_live(const EventRecord& event, TimePoint now) const {
   return context_.clock.is_live(event, now) && !context_.journal.is_finished(event);
 }
 
-TripEngine::LiveEvent& TripEngine::find_or_add_live_event(const EventRecord& report) {
+TripEngine::LiveEvent& TripEngine::find_or_add_live_event(const EventRecord& report,
+                                                          TimePoint received_at) {
   const auto live = std::ranges::find_if(
       live_events_, [&](const LiveEvent& other) { return is_same_loss(other.report, report); });
-  return live != live_events_.end() ? *live : live_events_.emplace_back(LiveEvent{report});
+  return live != live_events_.end() ? *live
+                                    : live_events_.emplace_back(LiveEvent{report, received_at});
 }
 
 bool TripEngine::needs_notice(const EventNotice& notice) const {
@@ -100,7 +103,7 @@ void TripEngine::add_notice(const EventNotice& notice, TimePoint now) {
   if (!is_live(notice.event, now)) {
     return;
   }
-  LiveEvent& live = find_or_add_live_event(notice.event);
+  LiveEvent& live = find_or_add_live_event(notice.event, now - notice.queue_time);
   // The event log chooses between the reports of a loss, but has no tests.
   if (notice.event.id.is_test && outranks_report(notice.event, live.report)) {
     live.report = notice.event;
@@ -140,7 +143,7 @@ bool TripEngine::trip_targets(bool is_degraded, TimePoint now) {
   bool has_used_default = false;
   for (const EventRecord& event : context_.events.get_events()) {
     if (is_live(event, now)) {
-      has_used_default |= evaluate_event(find_or_add_live_event(event), event, is_degraded, now);
+      has_used_default |= trip_event(find_or_add_live_event(event, now), event, is_degraded, now);
     }
   }
   // Held quotas come after every real event has been counted.
@@ -151,6 +154,21 @@ bool TripEngine::trip_targets(bool is_degraded, TimePoint now) {
       const EventRecord* const known = context_.events.find_loss(live.report);
       has_used_default |= release_held_quota(live, known != nullptr ? *known : live.report, now);
     }
+  }
+  return has_used_default;
+}
+
+bool TripEngine::trip_event(LiveEvent& live, const EventRecord& event, bool is_degraded,
+                            TimePoint now) {
+  const std::size_t command_count = context_.outputs.get_command_count();
+  const WaitCause cause = std::exchange(live.wait_cause, WaitCause::later_report);
+  const bool has_used_default = evaluate_event(live, event, is_degraded, now);
+  if (context_.outputs.get_command_count() > command_count &&
+      now - live.received_at >= TripWait::min_duration) {
+    // If the event is still held for the same cause, another report has added the targets.
+    const bool is_still_held = cause == live.wait_cause && cause < WaitCause::missing_table;
+    context_.waits.push_back(
+        {event.id, is_still_held ? WaitCause::later_report : cause, now - live.received_at});
   }
   return has_used_default;
 }
@@ -171,6 +189,7 @@ bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool 
   }
   const CachedTable* const table = context_.tables.find(prefix.table);
   if (prefix.table.version == default_version || (is_degraded && table == nullptr)) {
+    live.wait_cause = WaitCause::local_default;
     // A degraded substation has no choice of version to wait for. One that has just started would
     // use the bitmap of any version that another detector names within the hold. One that lacks
     // the report's layout waits for the preferred report. So does one that is given a roster: once
@@ -217,6 +236,7 @@ bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool 
     if (!(selection_.empty() && unit_selection_.empty()) &&
         selector_.is_relief_in_doubt(table->content->common, prefix.events) &&
         awaits_earlier_events(event, now)) {
+      live.wait_cause = WaitCause::storm_budget;
       return false;
     }
     command_units(event, prefix.table.version, now);
@@ -225,6 +245,7 @@ bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool 
     append_top_up(live, prefix, *table);
     live.used_version = prefix.table.version;
   } else {
+    live.wait_cause = WaitCause::missing_table;
     append_bitmap_feeders(live, prefix, now);
   }
   command_selection(event, prefix.table.version, now);
@@ -326,8 +347,8 @@ void TripEngine::command_early_targets(LiveEvent& live, const EventPrefix& prefi
     const TimePoint release_at = get_release_time(event, prefix, now);
     return release_at != now && release_at > holds_ended_at_;
   });
-  early_targets_.select_targets(context_.events, prefix, {first_held, prefix.events.end()},
-                                context_.tables, selector_);
+  live.wait_cause = early_targets_.select_targets(
+      context_.events, prefix, {first_held, prefix.events.end()}, context_.tables, selector_);
   selection_.assign(early_targets_.get_feeders().begin(), early_targets_.get_feeders().end());
   unit_selection_.assign(early_targets_.get_units().begin(), early_targets_.get_units().end());
   if (!selection_.empty() || !unit_selection_.empty()) {
@@ -362,7 +383,7 @@ void TripEngine::confirm_early_trips(LiveEvent& live, const EventRecord& event, 
   confirm_trips(context_.units, context_.units.get_units());
 }
 
-void TripEngine::append_top_up(const LiveEvent& live, const EventPrefix& prefix,
+void TripEngine::append_top_up(LiveEvent& live, const EventPrefix& prefix,
                                const CachedTable& table) {
   const TableFinder find_table = context_.tables.make_table_finder();
   const TopUpSource source =
@@ -382,6 +403,7 @@ void TripEngine::append_top_up(const LiveEvent& live, const EventPrefix& prefix,
   if (entry_.empty()) {
     return;
   }
+  live.wait_cause = WaitCause::top_up;
   if (source == TopUpSource::own_zone) {
     std::ranges::set_intersection(
         list_targets(context_.events, prefix, *table.content, find_table).feeders, entry_,

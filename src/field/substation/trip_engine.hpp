@@ -45,6 +45,10 @@ class TripEngine {
 
   struct LiveEvent {
     EventRecord report;
+    /// When its first notice arrived.
+    TimePoint received_at{};
+    /// What its further commands will have waited for.
+    WaitCause wait_cause = WaitCause::input_queue;
     /// This substation's feeders in the senders' bitmaps.
     std::vector<BitmapFeeder> bitmap_feeders;
     /// The last one that was decoded.
@@ -67,8 +71,10 @@ class TripEngine {
   };
 
   bool is_live(const EventRecord& event, TimePoint now) const;
-  LiveEvent& find_or_add_live_event(const EventRecord& report);
+  LiveEvent& find_or_add_live_event(const EventRecord& report, TimePoint received_at);
   bool needs_bitmap(const LiveEvent& live, const TargetBitmap& bitmap) const;
+  /// evaluate_event, which also logs how long its commands have waited.
+  bool trip_event(LiveEvent& live, const EventRecord& event, bool is_degraded, TimePoint now);
   /// Returns whether the local default has acted.
   bool evaluate_event(LiveEvent& live, const EventRecord& event, bool is_degraded, TimePoint now);
   /// Commands or drops live.held_quota_kw once it is due. Returns whether it has commanded feeders.
@@ -92,7 +98,7 @@ class TripEngine {
   /// that was heard later can have taken them out of the final selection.
   void confirm_early_trips(LiveEvent& live, const EventRecord& event, Version version,
                            TimePoint now);
-  void append_top_up(const LiveEvent& live, const EventPrefix& prefix, const CachedTable& table);
+  void append_top_up(LiveEvent& live, const EventPrefix& prefix, const CachedTable& table);
   /// For a substation that lacks the table.
   void append_bitmap_feeders(const LiveEvent& live, const EventPrefix& prefix, TimePoint now);
   void append_undone_trips(const EventPrefix& prefix);

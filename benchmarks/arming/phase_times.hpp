@@ -33,7 +33,7 @@ inline ElapsedTime read_clocks() {
 /// The times of the calculations of one kind, and of their phases.
 class PhaseTimes {
  public:
-  /// prints_phases prints this calculation's phases of at least 1 ms.
+  /// prints_phases prints this calculation's phases, with their ends on perf's CLOCK_MONOTONIC.
   ElapsedTime measure_time(const auto& function, bool prints_phases) {
     const ElapsedTime start = read_clocks();
     ElapsedTime phase_start = start;
@@ -41,8 +41,9 @@ class PhaseTimes {
       const ElapsedTime now = read_clocks();
       const ElapsedTime time = now - std::exchange(phase_start, now);
       get_phase_total(name) += time;
-      if (prints_phases && time.wall_ms >= 1) {
-        fmt::print("  {:<20} {:7.1f} ms, CPU {:7.1f} ms\n", name, time.wall_ms, time.cpu_ms);
+      if (prints_phases) {
+        fmt::print("  {:<20} {:7.1f} ms, CPU {:7.1f} ms, ends at {:.6f}\n", name, time.wall_ms,
+                   time.cpu_ms, now.wall_ms / 1000);
       }
     });
     function();

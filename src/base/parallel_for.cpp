@@ -5,6 +5,7 @@
 #include <memory>
 #include <mutex>
 #include <thread>
+#include <utility>
 #include <vector>
 
 namespace ras {
@@ -25,28 +26,86 @@ bool& get_background_flag() {
   return is_background;
 }
 
+/// Threads that belong to one caller. A loop inside one of its tasks shares them.
 class HelperPool {
  public:
-  /// Only for the thread that owns the pool.
-  bool is_in_use() const { return task_ != nullptr; }
+  HelperPool() = default;
+  HelperPool(const HelperPool&) = delete;
+  HelperPool& operator=(const HelperPool&) = delete;
+  ~HelperPool() {
+    const std::scoped_lock lock(mutex_);
+    is_stopping_ = true;
+    has_task_.notify_all();
+  }
 
-  void run_task(std::size_t helper_count, const std::function<void()>& task) {
+  /// That of the task which the calling thread is running, or else its own.
+  static HelperPool& get_current_pool() {
+    thread_local HelperPool own_pool;
+    return get_current_task() != nullptr ? *get_current_task()->pool : own_pool;
+  }
+
+  void run_task(std::size_t helper_count, const std::function<void()>& function) {
+    Task task{this, get_current_task(), &function, helper_count};
+    std::unique_lock lock(mutex_);
     while (helpers_.size() < helper_count) {
       start_helper();
     }
-    std::unique_lock lock(mutex_);
-    task_ = &task;
-    unclaimed_count_ = helper_count;
-    lock.unlock();
+    open_tasks_.push_back(&task);
     has_task_.notify_all();
-    task();
-    lock.lock();
-    unclaimed_count_ = 0;
-    has_finished_.wait(lock, [&] { return running_count_ == 0; });
-    task_ = nullptr;
+    if (task.parent != nullptr) {
+      has_progress_.notify_all();
+    }
+    join_task(task, lock);
+    // Any other task than a nested one could delay the return.
+    while (task.running_count > 0) {
+      const auto nested = std::ranges::find_if(
+          open_tasks_, [&](const Task* other) { return other->is_nested_in(task); });
+      if (nested != open_tasks_.end()) {
+        claim_task(**nested, lock);
+      } else {
+        has_progress_.wait(lock);
+      }
+    }
   }
 
  private:
+  struct Task {
+    HelperPool* pool = nullptr;
+    const Task* parent = nullptr;
+    const std::function<void()>* function = nullptr;
+    std::size_t unclaimed_count = 0;
+    std::size_t running_count = 0;
+
+    bool is_nested_in(const Task& other) const {
+      return parent != nullptr && (parent == &other || parent->is_nested_in(other));
+    }
+  };
+
+  static const Task*& get_current_task() {
+    thread_local const Task* task = nullptr;
+    return task;
+  }
+
+  void claim_task(Task& task, std::unique_lock<std::mutex>& lock) {
+    if (--task.unclaimed_count == 0) {
+      std::erase(open_tasks_, &task);
+    }
+    join_task(task, lock);
+  }
+
+  void join_task(Task& task, std::unique_lock<std::mutex>& lock) {
+    ++task.running_count;
+    lock.unlock();
+    const Task* const outer_task = std::exchange(get_current_task(), &task);
+    (*task.function)();
+    get_current_task() = outer_task;
+    lock.lock();
+    std::erase(open_tasks_, &task);
+    if (--task.running_count == 0) {
+      has_progress_.notify_all();
+    }
+  }
+
   /// It outlives the loop, so it must not take a signal that the process blocks only later.
   void start_helper() {
     sigset_t all_signals;
@@ -55,33 +114,26 @@ class HelperPool {
     pthread_sigmask(SIG_BLOCK, &all_signals, &previous_mask);
     const auto restore_mask = [](sigset_t* mask) { pthread_sigmask(SIG_SETMASK, mask, nullptr); };
     const std::unique_ptr<sigset_t, decltype(restore_mask)> guard(&previous_mask, restore_mask);
-    helpers_.emplace_back(
-        [this, is_background = get_background_flag()](const std::stop_token& stop_token) {
-          get_background_flag() = is_background;
-          run_helper(stop_token);
-        });
-  }
-
-  void run_helper(const std::stop_token& stop_token) {
-    std::unique_lock lock(mutex_);
-    while (has_task_.wait(lock, stop_token, [&] { return unclaimed_count_ > 0; })) {
-      --unclaimed_count_;
-      ++running_count_;
-      lock.unlock();
-      (*task_)();
-      lock.lock();
-      if (--running_count_ == 0) {
-        has_finished_.notify_one();
+    helpers_.emplace_back([this, is_background = get_background_flag()] {
+      get_background_flag() = is_background;
+      std::unique_lock lock(mutex_);
+      while (!is_stopping_) {
+        if (open_tasks_.empty()) {
+          has_task_.wait(lock);
+        } else {
+          claim_task(*open_tasks_.front(), lock);
+        }
       }
-    }
+    });
   }
 
   std::mutex mutex_;
-  std::condition_variable_any has_task_;
-  std::condition_variable has_finished_;
-  const std::function<void()>* task_ = nullptr;
-  std::size_t unclaimed_count_ = 0;
-  std::size_t running_count_ = 0;
+  std::condition_variable has_task_;
+  /// A task has finished, or a nested one has opened.
+  std::condition_variable has_progress_;
+  /// Those that a helper may still join, the outermost first.
+  std::vector<Task*> open_tasks_;
+  bool is_stopping_ = false;
   /// Last, so that they are joined first.
   std::vector<std::jthread> helpers_;
 };
@@ -107,13 +159,16 @@ void wait_for_foreground() {
 }
 
 void run_with_helpers(std::size_t helper_count, const std::function<void()>& task) {
-  if (helper_count > 0) {
-    // A nested loop finds the pool in use.
-    if (thread_local HelperPool pool; !pool.is_in_use()) {
-      return pool.run_task(helper_count, task);
-    }
+  if (helper_count == 0) {
+    return task();
   }
-  task();
+  HelperPool::get_current_pool().run_task(helper_count, task);
+}
+
+void run_concurrently(std::size_t thread_count,
+                      std::initializer_list<std::function<void()>> functions) {
+  run_parallel_for(functions.size(), thread_count,
+                   [&](std::size_t index) { std::data(functions)[index](); });
 }
 
 }  // namespace ras

@@ -26,9 +26,10 @@ void mark_background_thread();
 void wait_for_foreground();
 
 /// Calls task on the calling thread, and on each of up to helper_count other threads that wakes
-/// before that call has returned. Returns once all calls have. A busy host therefore cannot delay
+/// before any call has returned. Returns once all calls have. A busy host therefore cannot delay
 /// the caller with a helper that has not started. The helpers belong to the calling thread, have
-/// its priority at their first use, and end with it. task must not throw.
+/// its priority at their first use, and end with it. A nested call shares them. task must not
+/// throw.
 void run_with_helpers(std::size_t helper_count, const std::function<void()>& task);
 
 /// Calls function(index) for each index below count, on the caller and on up to thread_count - 1
@@ -58,6 +59,11 @@ void run_parallel_for(std::size_t count, std::size_t thread_count, const Functio
     std::rethrow_exception(error);
   }
 }
+
+/// run_parallel_for over independent functions, which start in their order. With one thread they
+/// run one after the other.
+void run_concurrently(std::size_t thread_count,
+                      std::initializer_list<std::function<void()>> functions);
 
 /// run_parallel_for with one call function(begin, size) for each chunk of up to chunk_size indices.
 template <typename Function>

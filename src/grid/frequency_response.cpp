@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "grid/generator_fleet.hpp"
+
 namespace ras {
 namespace {
 
@@ -11,10 +13,7 @@ constexpr Duration integration_step = 50ms;
 constexpr Duration settling_horizon = 300s;
 /// The fast modes decay first, so a prediction's step grows to its elapsed time divided by this.
 constexpr int step_divisor = 32;
-/// Keeps the equations solvable when the last synchronous unit has tripped.
-constexpr double min_inertia_mw_s = 1e-3;
 constexpr double min_deviation_hz = 1e-6;
-constexpr double unlimited_hz = 1e6;
 
 double compute_governor_input_hz(const FrequencyResponse& response, const FrequencyState& state) {
   return response.governor_fast_fraction * state.drop_hz +
@@ -65,7 +64,10 @@ double compute_steady_deficit_mw(const FrequencyResponse& response, double drop_
 }  // namespace
 
 GovernorCurve::GovernorCurve(std::vector<Unit> units) {
-  std::ranges::sort(units, {}, &Unit::limit_hz);
+  if (!std::ranges::is_sorted(units, {}, &Unit::limit_hz)) {
+    std::ranges::sort(units, {}, &Unit::limit_hz);
+  }
+  segments_.reserve(units.size() + 1);
   Segment segment;
   for (const Unit& unit : units) {
     segment.gain_mw_per_hz += unit.gain_mw_per_hz;
@@ -91,39 +93,7 @@ double GovernorCurve::compute_mean_gain_mw_per_hz(double deviation_hz) const {
 FrequencyResponse compute_frequency_response(const GridModel& model, const Topology& topology,
                                              double load_mw,
                                              std::span<const double> generator_output_mw) {
-  const FrequencyModel& frequency = model.frequency;
-  double inertia_mw_s = 0;
-  std::vector<GovernorCurve::Unit> raising_units;
-  std::vector<GovernorCurve::Unit> lowering_units;
-  for (std::size_t index = 0; index < model.generators.size(); ++index) {
-    const Generator& generator = model.generators[index];
-    if (!topology.generators[index]) {
-      continue;
-    }
-    inertia_mw_s += generator.inertia_mw_s;
-    const double gain = get_governor_gain_mw_per_hz(frequency, generator);
-    if (gain <= 0) {
-      continue;
-    }
-    raising_units.push_back({gain, unlimited_hz});
-    lowering_units.push_back({gain, unlimited_hz});
-    if (!generator_output_mw.empty()) {
-      const double output_mw = generator_output_mw[index];
-      const double max_mw =
-          std::min(generator.capacity_mw, generator.governor_max_mw.value_or(HUGE_VAL));
-      raising_units.back().limit_hz = std::max(0.0, max_mw - output_mw) / gain;
-      lowering_units.back().limit_hz =
-          std::max(0.0, output_mw - generator.governor_min_mw.value_or(0)) / gain;
-    }
-  }
-  return {
-      .inertia_mw_s_per_hz = 2 * std::max(inertia_mw_s, min_inertia_mw_s) / frequency.nominal_hz,
-      .raising_governors = GovernorCurve(std::move(raising_units)),
-      .lowering_governors = GovernorCurve(std::move(lowering_units)),
-      .damping_mw_per_hz =
-          frequency.load_damping_pu * std::max(load_mw, 0.0) / frequency.nominal_hz,
-      .governor_fast_fraction = frequency.governor_fast_fraction,
-      .governor_time_constant_s = frequency.governor_time_constant_s};
+  return GeneratorFleet(model, generator_output_mw).compute_response(topology.generators, load_mw);
 }
 
 FrequencyState advance_frequency(const FrequencyResponse& response, FrequencyState state,

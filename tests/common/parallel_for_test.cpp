@@ -36,6 +36,30 @@ TEST(ParallelFor, RunsOnAllThreadsAtOnceAndReusesThem) {
   EXPECT_EQ(new_thread_count, thread_count);
 }
 
+TEST(ParallelFor, NestedLoopUsesEveryThreadOfTheOuterOne) {
+  constexpr std::size_t thread_count = 4;
+  std::atomic<std::size_t> new_thread_count = 0;
+  std::jthread([&] {
+    std::barrier outer_barrier(2);
+    std::barrier inner_barrier(thread_count);
+    // In turns, the caller and a helper start the nested loop.
+    const auto caller = std::this_thread::get_id();
+    for (int round = 0; round < 20; ++round) {
+      run_parallel_for(2, thread_count, [&](std::size_t /*index*/) {
+        outer_barrier.arrive_and_wait();
+        if ((std::this_thread::get_id() == caller) == (round % 2 == 0)) {
+          run_parallel_for(thread_count, thread_count, [&](std::size_t /*index*/) {
+            thread_local bool is_new = true;
+            new_thread_count += std::exchange(is_new, false) ? 1 : 0;
+            inner_barrier.arrive_and_wait();
+          });
+        }
+      });
+    }
+  }).join();
+  EXPECT_EQ(new_thread_count, thread_count);
+}
+
 TEST(ParallelFor, BackgroundLoopPausesUntilTheForegroundScopeEndsOrExpires) {
   using namespace std::chrono_literals;
   std::atomic<std::size_t> call_count = 0;

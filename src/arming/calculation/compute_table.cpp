@@ -93,14 +93,19 @@ class TableCalculation {
         radial_lines_(options.uses_level_1_rule() ? RadialLines(model, point_.topology.branches)
                                                   : RadialLines()),
         separated_(model, snapshot),
-        uses_(classify_feeders()),
         candidates_(list_candidates()),
-        balance_(model_, point_, snapshot_, solution_, settings_, radial_lines_, separated_),
+        balance_(model_, point_, snapshot_, solution_, settings_, radial_lines_, separated_,
+                 options.thread_count),
         credit_(options_.default_table, model_, snapshot_, settings_, point_.feeder_mw,
-                balance_.get_headroom_mw()),
-        unit_trips_(list_units(searches_units || searches_pair_units(options))),
-        limits_(make_limits()) {
+                balance_.get_headroom_mw()) {
+    run_concurrently(
+        options.thread_count,
+        {[&] { limits_ = make_limits(); },
+         [&] { unit_trips_ = list_units(searches_units || searches_pair_units(options)); },
+         [&] { uses_ = classify_feeders(); },
+         [&] { safe_surplus_mw_ = compute_safe_surplus_mw(model, snapshot); }});
     if (unit_trips_) {
+      limits_.unit_trips = &*unit_trips_;
       balance_.set_unit_trips(*unit_trips_);
     }
   }
@@ -151,30 +156,24 @@ class TableCalculation {
                                                pair_units ? &*pair_units : nullptr, proof);
 
     mark_phase_end("other_sets");
-    export_table(draft, options_.thread_count, computed);
-    mark_phase_end("export");
-    const double safe_surplus_mw = compute_safe_surplus_mw(model_, snapshot_);
-    add_storm_budget(draft, limits_, safe_surplus_mw, proof, options_.thread_count,
-                     computed.table.common);
-    mark_phase_end("storm_budget");
-    ShedLimits present_limits = limits_;
-    present_limits.surplus_mw = safe_surplus_mw;
-    if (options_.format_level >= FormatLevel::level_2 && options_.includes_combinations) {
-      // The triples' margins can take a third of the time, and the storm budget does without them.
-      if (options_.overdue_token.stop_requested()) {
-        proof.remaining_work_count = 0;
-      }
-      computed.table.common.storm.margins =
-          compute_surplus_margins(draft, present_limits, proof, options_.thread_count);
-    }
-    mark_phase_end("surplus_margins");
+    CommonSection& common = computed.table.common = draft.get_common();
+    SurplusMargins margins;
+    run_concurrently(
+        options_.thread_count,
+        {[&] { margins = compute_margins(draft, proof); },
+         [&] {
+           add_storm_budget(draft, limits_, safe_surplus_mw_, proof, options_.thread_count, common);
+         },
+         [&] { export_table(draft, options_.thread_count, computed); },
+         [&] { details.cascade_limits = balance_.compute_cascade_limits(order.available_mw); }});
+    common.storm.margins = std::move(margins);
+    mark_phase_end("budget_and_export");
     if (options_.uses_level_1_rule()) {
       add_signed_balance(model_, settings_, order, balance_, limits_, computed.table.common);
       assign_balance_loads(computed.table);
     }
     remove_unused_units(computed.table.common);
-    details.safe_surplus_mw = float(safe_surplus_mw);
-    details.cascade_limits = balance_.compute_cascade_limits(order.available_mw);
+    details.safe_surplus_mw = float(safe_surplus_mw_);
     // The storm budget assures three events, whether or not their flows are verified.
     std::vector<ContingencySet> export_cases = list_overfrequency_cases(
         computed, limits_, options_.includes_combinations ? ContingencySet::max_size : 1);
@@ -218,6 +217,19 @@ class TableCalculation {
   }
 
  private:
+  SurplusMargins compute_margins(const DraftTable& draft, ExcessProof proof) const {
+    if (options_.format_level < FormatLevel::level_2 || !options_.includes_combinations) {
+      return {};
+    }
+    // The triples' margins can take a third of the time, and the storm budget does without them.
+    if (options_.overdue_token.stop_requested()) {
+      proof.remaining_work_count = 0;
+    }
+    ShedLimits present_limits = limits_;
+    present_limits.surplus_mw = safe_surplus_mw_;
+    return compute_surplus_margins(draft, present_limits, proof, options_.thread_count);
+  }
+
   /// The units of a kept entry are a candidate too.
   UnitCandidates list_candidates() const {
     UnitCandidates candidates =
@@ -257,16 +269,15 @@ class TableCalculation {
         (considered.empty() && !includes_all)) {
       return std::nullopt;
     }
-    UnitTrips trips = make_unit_trips(model_, snapshot_, settings_, power_flow_, solution_,
-                                      balance_, includes_all ? nullptr : &considered);
+    UnitTrips trips =
+        make_unit_trips(model_, snapshot_, settings_, power_flow_, solution_, balance_,
+                        includes_all ? nullptr : &considered, options_.thread_count);
     return trips.get_units().empty() ? std::nullopt : std::optional(std::move(trips));
   }
 
   ShedLimits make_limits() const {
-    ShedLimits limits = make_shed_limits(model_, snapshot_, settings_, balance_,
-                                         list_load_cuts(model_, power_flow_, solution_));
-    limits.unit_trips = unit_trips_ ? &*unit_trips_ : nullptr;
-    return limits;
+    return make_shed_limits(model_, snapshot_, settings_, balance_,
+                            list_load_cuts(model_, power_flow_, solution_));
   }
 
   /// The branches' limits decide which feeders a capped zone arms, and the armed feeders decide
@@ -354,16 +365,22 @@ class TableCalculation {
     apply_zone_caps(model_, snapshot_, settings_, uncapped, local_default, urgent_entries, uses_);
   }
 
-  /// Such a feeder cannot make up for that line's loss, alone or in a combination.
-  bool is_behind_supplying_line(FeederId feeder) const {
-    return std::ranges::any_of(radial_lines_.get_lines(), [&](ContingencyId line) {
-      return radial_lines_.is_bus_behind(model_.feeders[feeder].bus, line) &&
-             get_lost_supply_mw(model_, radial_lines_, solution_, line) > 0;
-    });
+  /// By bus. Its feeders cannot make up for that line's loss, alone or in a combination.
+  std::vector<bool> find_buses_behind_supplying_lines() const {
+    std::vector<bool> is_behind(model_.buses.size());
+    for (const ContingencyId line : radial_lines_.get_lines()) {
+      if (get_lost_supply_mw(model_, radial_lines_, solution_, line) > 0) {
+        for (BusIndex bus = 0; bus < is_behind.size(); ++bus) {
+          is_behind[bus] = is_behind[bus] || radial_lines_.is_bus_behind(bus, line);
+        }
+      }
+    }
+    return is_behind;
   }
 
   std::vector<FeederUse> classify_feeders() const {
     std::vector<FeederUse> uses(model_.feeders.size(), FeederUse::unavailable);
+    const std::vector<bool> is_behind_supply = find_buses_behind_supplying_lines();
     for (FeederId feeder = 0; feeder < uses.size(); ++feeder) {
       const SubstationHealth health = snapshot_.substations[model_.get_feeder_substation(feeder)];
       if (point_.feeder_mw[feeder] < min_feeder_mw || !snapshot_.feeders[feeder].is_sheddable ||
@@ -378,9 +395,10 @@ class TableCalculation {
       } else if (health == SubstationHealth::silent || snapshot_.feeders[feeder].is_bay_silent) {
         uses[feeder] = FeederUse::silent;
       } else {
-        uses[feeder] = snapshot_.feeders[feeder].is_trusted && !is_behind_supplying_line(feeder)
-                           ? FeederUse::available
-                           : FeederUse::estimated;
+        uses[feeder] =
+            snapshot_.feeders[feeder].is_trusted && !is_behind_supply[model_.feeders[feeder].bus]
+                ? FeederUse::available
+                : FeederUse::estimated;
       }
     }
     const std::vector<FeederId> reserved_feeders = list_reserved_feeders(model_, settings_);
@@ -500,6 +518,7 @@ class TableCalculation {
   DefaultCredit credit_;
   std::optional<UnitTrips> unit_trips_;
   ShedLimits limits_;
+  double safe_surplus_mw_ = 0;
   std::optional<OutageModel> outages_;
 };
 

@@ -150,7 +150,8 @@ OutageModel::OutageModel(const GridModel& model, const PowerFlow& power_flow,
     unit_effects_ = {*unit_trips_,           power_flow,
                      sensitivities_,         capacity_effect_,
                      get_element_row(0),     exposure_.get_max_drift(),
-                     options.max_deficit_mw, options.max_surplus_mw};
+                     options.max_deficit_mw, options.max_surplus_mw,
+                     options.thread_count};
   }
 
   base_flows_ = intact_flows_.head(std::ssize(monitored_));

@@ -1,5 +1,6 @@
 #include "arming/network/unit_effects.hpp"
 
+#include "base/parallel_for.hpp"
 #include "base/vectorized.hpp"
 
 namespace ras {
@@ -14,18 +15,21 @@ float select_adverse_change(float direction, float change) {
 UnitEffects::UnitEffects(const UnitTrips& trips, const PowerFlow& power_flow,
                          const ShedSensitivities& sensitivities,
                          const CapacityEffect& capacity_effect, std::uint32_t first_element_row,
-                         double max_drift, double max_deficit_mw, double max_surplus_mw)
+                         double max_drift, double max_deficit_mw, double max_surplus_mw,
+                         std::size_t thread_count)
     : capacity_effect_(&capacity_effect),
       max_deficit_mw_(float(max_deficit_mw)),
       max_surplus_mw_(float(max_surplus_mw)),
+      units_(trips.get_units().size()),
       columns_(sensitivities.get_row_count(), std::ssize(trips.get_units())) {
-  for (const AvailableUnit& available : trips.get_units()) {
-    auto column = columns_.col(std::ssize(units_));
+  run_parallel_for(units_.size(), thread_count, [&](std::uint32_t index) {
+    const AvailableUnit& available = trips.get_units()[index];
+    auto column = columns_.col(index);
     column = sensitivities.solve_effect(std::array{BusInjection{available.bus, -1}}).cast<float>();
     if (available.contingency) {
       column[first_element_row + *available.contingency] -= 1;
     }
-    Unit& unit = units_.emplace_back();
+    Unit& unit = units_[index];
     unit.generator = get_generator_index(available.id);
     unit.output_mw = float(available.output_mw);
     unit.share = float(power_flow.get_slack_share(unit.generator));
@@ -35,7 +39,7 @@ UnitEffects::UnitEffects(const UnitTrips& trips, const PowerFlow& power_flow,
     unit.max_fall_mw = unit.share * max_imbalance_factor * max_surplus_mw_;
     unit.max_error_mw =
         float(max_drift) * unit.output_mw + std::max(unit.max_rise_mw, unit.max_fall_mw);
-  }
+  });
 }
 
 float UnitEffects::get_unit_effect(std::uint32_t unit, const RowSum& sum) const {

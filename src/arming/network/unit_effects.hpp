@@ -23,7 +23,7 @@ class UnitEffects {
   UnitEffects(const UnitTrips& trips, const PowerFlow& power_flow,
               const ShedSensitivities& sensitivities, const CapacityEffect& capacity_effect,
               std::uint32_t first_element_row, double max_drift, double max_deficit_mw,
-              double max_surplus_mw);
+              double max_surplus_mw, std::size_t thread_count);
 
   /// The effect of lowering the unit's output by 1 MW.
   auto get_column(std::uint32_t unit) const { return columns_.col(unit); }

@@ -6,6 +6,7 @@
 #include "arming/estimation/snapshot_estimation.hpp"
 #include "arming/network/radial_losses.hpp"
 #include "arming/network/surplus_limit.hpp"
+#include "base/parallel_for.hpp"
 #include "base/sort_unique.hpp"
 
 namespace ras {
@@ -135,19 +136,27 @@ double sum_largest(const std::vector<double>& values, std::size_t count) {
 BalanceConstraint::BalanceConstraint(const GridModel& model, const OperatingPoint& point,
                                      const GridSnapshot& snapshot, const FlowSolution& solution,
                                      const Settings& settings, const RadialLines& radial_lines,
-                                     const SeparatedElements& separated)
+                                     const SeparatedElements& separated, std::size_t thread_count)
     : model_(model),
       point_(restrict_to_main_island(model, point)),
-      solution_(solution),
+      fleet_(model, solution.generator_output_mw),
       radial_lines_(radial_lines),
       load_mw_(std::reduce(point_.feeder_mw.begin(), point_.feeder_mw.end())),
-      headroom_mw_(model.frequency.cap_headroom_mw(
-          compute_max_loss_mw(compute_response({}, 0),
-                              model.frequency.nominal_hz - model.frequency.security_limit_hz))),
+      intact_response_(fleet_.compute_response(point_.topology.generators, load_mw_)),
+      separated_parts_(model.contingencies.size()),
       losses_mw_(model.contingencies.size()),
       supplies_mw_(losses_mw_),
       real_losses_mw_(list_losses_mw(model, snapshot, solution, radial_lines)),
-      separates_load_(losses_mw_.size()) {
+      inertia_shares_(losses_mw_),
+      governor_shares_(losses_mw_),
+      lowering_shares_(losses_mw_) {
+  const FrequencyModel& frequency = model.frequency;
+  const double max_secure_mw =
+      compute_max_loss_mw(intact_response_, frequency.nominal_hz - frequency.security_limit_hz);
+  headroom_mw_ = frequency.cap_headroom_mw(max_secure_mw);
+  stage_gap_mw_ =
+      compute_max_loss_mw(intact_response_, frequency.nominal_hz - frequency.get_first_stage_hz()) -
+      max_secure_mw;
   for (const ContingencyId id : separated.all) {
     real_losses_mw_[id] = 0;
   }
@@ -156,8 +165,19 @@ BalanceConstraint::BalanceConstraint(const GridModel& model, const OperatingPoin
   max_drop_hz_ = compute_allowed_drop_hz(model, snapshot, returned_share);
   headroom_mw_ *= (1 - settings.balance_margin_percent / 100) *
                   std::max(returned_share, compute_free_headroom_share(model, snapshot));
-  for (ContingencyId id = 0; id < losses_mw_.size(); ++id) {
+  run_parallel_for(losses_mw_.size(), thread_count, [&](ContingencyId id) {
+    if (radial_lines.is_radial(id)) {
+      separated_parts_[id] = find_separated_part(id);
+    }
     supplies_mw_[id] = compute_effective_loss_mw(id);
+    if (model.contingencies[id].kind != ContingencyKind::line || radial_lines.is_radial(id)) {
+      const ResponseShares shares = compute_shares(compute_response(std::array{id}, 0));
+      inertia_shares_[id] = shares.inertia;
+      governor_shares_[id] = shares.governor;
+      lowering_shares_[id] = shares.lowering;
+    }
+  });
+  for (ContingencyId id = 0; id < losses_mw_.size(); ++id) {
     uncapped_losses_mw_.push_back(settings.gains[id] * settings.gain_scale * supplies_mw_[id]);
     caps_mw_.push_back(get_contingency_cap_mw(settings, id));
     losses_mw_[id] = std::min(uncapped_losses_mw_[id], caps_mw_[id]);
@@ -173,17 +193,26 @@ BalanceConstraint::BalanceConstraint(const GridModel& model, const OperatingPoin
     }
     undersheds_mw_.push_back(std::max(0.0, real_losses_mw_[id] - (is_unshed ? 0 : losses_mw_[id])));
   }
-  for (const ContingencyId id : radial_lines.get_lines()) {
-    for (FeederId feeder = 0; feeder < model.feeders.size() && !separates_load_[id]; ++feeder) {
-      separates_load_[id] =
-          point_.feeder_mw[feeder] > 0 && radial_lines.is_bus_behind(model.feeders[feeder].bus, id);
-    }
-  }
-  compute_response_shares();
 }
 
-ResponseShares BalanceConstraint::compute_shares(const FrequencyResponse& intact,
-                                                 const FrequencyResponse& rest) const {
+BalanceConstraint::SeparatedPart BalanceConstraint::find_separated_part(ContingencyId line) const {
+  SeparatedPart part;
+  for (std::uint32_t index = 0; index < model_.generators.size(); ++index) {
+    if (radial_lines_.is_bus_behind(model_.generators[index].bus, line)) {
+      part.generators.push_back(index);
+    }
+  }
+  for (FeederId feeder = 0; feeder < model_.feeders.size(); ++feeder) {
+    if (radial_lines_.is_bus_behind(model_.feeders[feeder].bus, line)) {
+      part.load_mw += point_.feeder_mw[feeder];
+      part.has_load |= point_.feeder_mw[feeder] > 0;
+    }
+  }
+  return part;
+}
+
+ResponseShares BalanceConstraint::compute_shares(const FrequencyResponse& rest) const {
+  const FrequencyResponse& intact = intact_response_;
   const auto get_share = [](double part, double total) { return total > 0 ? 1 - part / total : 0; };
   // A unit's share grows as the others reach their limits, and falls once it reaches its own.
   const auto find_max_share = [&](const GovernorCurve& part, const GovernorCurve& total) {
@@ -201,7 +230,7 @@ ResponseShares BalanceConstraint::compute_shares(const FrequencyResponse& intact
 }
 
 ResponseShares BalanceConstraint::compute_unit_shares(UnitId unit) const {
-  return compute_shares(compute_response({}, 0), compute_response({}, 0, {unit}));
+  return compute_shares(compute_response({}, 0, {unit}));
 }
 
 double BalanceConstraint::sum_unit_values(ContingencyId id, double AvailableUnit::*member) const {
@@ -218,19 +247,6 @@ std::vector<double> BalanceConstraint::list_shares(const std::vector<double>& ow
     }
   }
   return shares;
-}
-
-void BalanceConstraint::compute_response_shares() {
-  const FrequencyResponse intact = compute_response({}, 0);
-  inertia_shares_ = governor_shares_ = lowering_shares_ = std::vector<double>(losses_mw_.size());
-  for (ContingencyId id = 0; id < losses_mw_.size(); ++id) {
-    if (model_.contingencies[id].kind != ContingencyKind::line || radial_lines_.is_radial(id)) {
-      const ResponseShares shares = compute_shares(intact, compute_response(std::array{id}, 0));
-      inertia_shares_[id] = shares.inertia;
-      governor_shares_[id] = shares.governor;
-      lowering_shares_[id] = shares.lowering;
-    }
-  }
 }
 
 double BalanceConstraint::compute_power_mw(ContingencyId id) const {
@@ -305,14 +321,7 @@ double BalanceConstraint::compute_max_unshed_mw() const {
 }
 
 double BalanceConstraint::compute_max_unreserved_mw() const {
-  return max_unreserved_gap_share * compute_stage_gap_mw();
-}
-
-double BalanceConstraint::compute_stage_gap_mw() const {
-  const FrequencyModel& frequency = model_.frequency;
-  const FrequencyResponse response = compute_response({}, 0);
-  return compute_max_loss_mw(response, frequency.nominal_hz - frequency.get_first_stage_hz()) -
-         compute_max_loss_mw(response, frequency.nominal_hz - frequency.security_limit_hz);
+  return max_unreserved_gap_share * stage_gap_mw_;
 }
 
 double BalanceConstraint::compute_effective_loss_mw(ContingencyId contingency) const {
@@ -337,25 +346,24 @@ double BalanceConstraint::compute_max_deficit_mw() const {
 FrequencyResponse BalanceConstraint::compute_response(std::span<const ContingencyId> lost,
                                                       double shed_mw,
                                                       const UnitSet& tripped_units) const {
-  const auto remove_units = [&](Topology& topology) {
-    for (const UnitId unit : tripped_units) {
-      topology.generators[get_generator_index(unit)] = false;
-    }
-  };
-  if (std::ranges::any_of(lost, [&](ContingencyId id) { return radial_lines_.is_radial(id); })) {
-    OperatingPoint rest = remove_lost_parts(model_, radial_lines_, point_, lost);
-    remove_units(rest.topology);
-    const double load_mw = std::reduce(rest.feeder_mw.begin(), rest.feeder_mw.end());
-    return compute_frequency_response(model_, rest.topology, load_mw - shed_mw,
-                                      solution_.generator_output_mw);
+  std::vector<bool> is_in_service = point_.topology.generators;
+  double load_mw = load_mw_ - shed_mw;
+  for (const UnitId unit : tripped_units) {
+    is_in_service[get_generator_index(unit)] = false;
   }
-  Topology topology = point_.topology;
-  remove_units(topology);
   for (const ContingencyId id : lost) {
-    topology.set_in_service(model_.contingencies[id], false);
+    if (const Contingency& element = model_.contingencies[id];
+        element.kind != ContingencyKind::line) {
+      is_in_service[element.element] = false;
+    } else if (std::ranges::none_of(
+                   lost, [&](ContingencyId line) { return radial_lines_.is_behind(id, line); })) {
+      load_mw -= separated_parts_[id].load_mw;
+      for (const std::uint32_t generator : separated_parts_[id].generators) {
+        is_in_service[generator] = false;
+      }
+    }
   }
-  return compute_frequency_response(model_, topology, load_mw_ - shed_mw,
-                                    solution_.generator_output_mw);
+  return fleet_.compute_response(is_in_service, load_mw);
 }
 
 double BalanceConstraint::compute_drop_hz(std::span<const ContingencyId> lost, double loss_mw,

@@ -8,7 +8,7 @@
 #include "arming/estimation/separated_elements.hpp"
 #include "arming/network/outage_model.hpp"
 #include "arming/optimization/shed_order.hpp"
-#include "grid/frequency_response.hpp"
+#include "grid/generator_fleet.hpp"
 #include "grid/radial_lines.hpp"
 #include "scheme/protocol/timing.hpp"
 
@@ -18,17 +18,17 @@ using timing::shed_delay;
 
 class BalanceConstraint {
  public:
-  /// model, solution and radial_lines must outlive this.
+  /// model and radial_lines must outlive this.
   BalanceConstraint(const GridModel& model, const OperatingPoint& point,
                     const GridSnapshot& snapshot, const FlowSolution& solution,
                     const Settings& settings, const RadialLines& radial_lines,
-                    const SeparatedElements& separated);
+                    const SeparatedElements& separated, std::size_t thread_count);
 
   const OperatingPoint& get_main_island() const { return point_; }
   const RadialLines& get_radial_lines() const { return radial_lines_; }
   /// Whether the contingency is a radial line with load behind it, which its loss leaves
   /// unbalanced.
-  bool separates_load(ContingencyId id) const { return separates_load_[id]; }
+  bool separates_load(ContingencyId id) const { return separated_parts_[id].has_load; }
   double get_headroom_mw() const { return headroom_mw_; }
   /// What the balance rule counts: with the gain, and at most the contingency's cap.
   double get_loss_mw(ContingencyId id) const { return losses_mw_[id]; }
@@ -50,7 +50,7 @@ class BalanceConstraint {
   /// The frequency checks then count the units that each line trips. trips must outlive this.
   void set_unit_trips(const UnitTrips& trips) { unit_trips_ = &trips; }
   /// What a deficit can exceed the headroom by before it reaches the first under-frequency stage.
-  double compute_stage_gap_mw() const;
+  double get_stage_gap_mw() const { return stage_gap_mw_; }
   /// Lowers what the balance rule counts, and with includes_single also the single entry's size.
   void limit_loss(ContingencyId id, double max_mw, bool includes_single);
   /// Load behind a radial line makes up for none of its loss. So the line's rule reaches deeper by
@@ -81,9 +81,15 @@ class BalanceConstraint {
     double undershed_mw = 0;
   };
 
-  void compute_response_shares();
-  ResponseShares compute_shares(const FrequencyResponse& intact,
-                                const FrequencyResponse& rest) const;
+  struct SeparatedPart {
+    std::vector<std::uint32_t> generators;
+    double load_mw = 0;
+    /// Whether any feeder consumes.
+    bool has_load = false;
+  };
+
+  SeparatedPart find_separated_part(ContingencyId line) const;
+  ResponseShares compute_shares(const FrequencyResponse& rest) const;
   /// By contingency, with the units that it trips.
   std::vector<double> list_shares(const std::vector<double>& own_shares,
                                   double ResponseShares::*member) const;
@@ -99,13 +105,17 @@ class BalanceConstraint {
   const GridModel& model_;
   /// Of the main island.
   OperatingPoint point_;
-  const FlowSolution& solution_;
+  GeneratorFleet fleet_;
   const RadialLines& radial_lines_;
   const UnitTrips* unit_trips_ = nullptr;
   double load_mw_;
+  FrequencyResponse intact_response_;
+  double stage_gap_mw_ = 0;
+  /// By contingency: what is behind a radial line.
+  std::vector<SeparatedPart> separated_parts_;
   /// From the frequency at the event to just above the first under-frequency stage.
   double max_drop_hz_ = 0;
-  double headroom_mw_;
+  double headroom_mw_ = 0;
   std::vector<double> losses_mw_;
   std::vector<double> uncapped_losses_mw_;
   std::vector<double> caps_mw_;
@@ -116,7 +126,6 @@ class BalanceConstraint {
   std::vector<double> inertia_shares_;
   std::vector<double> governor_shares_;
   std::vector<double> lowering_shares_;
-  std::vector<bool> separates_load_;
   /// By contingency: the lowest measurement of its supply.
   std::vector<double> lowest_readings_mw_;
   /// By contingency: the part of its loss that the rule does not count.

@@ -66,7 +66,7 @@ SinglePlanner::SinglePlanner(const GridModel& model, DraftTable& table, BalanceC
       std::ranges::for_each(group.ranks, [&](Rank rank) { rank_costs_[rank] = group.cost; });
     }
     max_silent_deficit_mw_ =
-        balance.get_headroom_mw() + silent_gap_share * balance.compute_stage_gap_mw();
+        balance.get_headroom_mw() + silent_gap_share * balance.get_stage_gap_mw();
   }
 }
 

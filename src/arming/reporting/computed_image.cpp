@@ -6,16 +6,18 @@
 
 namespace ras {
 
-TableImage make_table_image(const ComputedTable& computed, FormatLevel level) {
+TableImage make_table_image(const ComputedTable& computed, FormatLevel level,
+                            std::size_t thread_count) {
   TableImage image;
   if (computed.local_default) {
     image.common = encode_default_common(computed.local_default->common);
     std::ranges::transform(computed.local_default->zones, std::back_inserter(image.zones),
                            encode_default_zone);
   } else {
-    image = make_table_image(computed.table, level);
+    image = make_table_image(computed.table, level, thread_count);
   }
-  if (!decode_computed_table(image)) {
+  if (computed.local_default ? !decode_computed_table(image)
+                             : !decode_arming_table(image, ListForm::unpacked, thread_count)) {
     throw InputError("a section of the table exceeds the limits of the table format");
   }
   return image;

@@ -1,5 +1,7 @@
 #include "arming/reporting/table_export.hpp"
 
+#include <map>
+
 #include "base/parallel_for.hpp"
 
 namespace ras {
@@ -17,27 +19,29 @@ std::vector<Term> select_terms(const std::vector<DraftTerm>& terms, std::uint32_
   return selected;
 }
 
-void add_constraint(const ShedOrder& order, const DraftConstraint& draft, ComputedTable& computed) {
+/// The part of each zone that has any feeder, with no id.
+using ZoneParts = std::map<ZoneId, Constraint>;
+
+ZoneParts split_by_zone(const ShedOrder& order, const DraftConstraint& draft) {
+  ZoneParts parts;
+  auto part = parts.end();
   const std::size_t depth = draft.compute_max_depth();
-  if (depth == 0) {
-    return;
-  }
-  const auto id = static_cast<std::uint32_t>(computed.details.constraints.size());
-  computed.details.constraints.push_back({draft.branches});
   for (std::size_t index = 0; index < depth; ++index) {
     const RankedFeeder& feeder = order.feeders[draft.ranks[index]];
-    auto& constraints = computed.table.zones[feeder.zone].constraints;
-    if (constraints.empty() || constraints.back().id != id) {
-      constraints.push_back({id, select_terms(draft.terms, draft.thresholds[index])});
+    if (part == parts.end() || part->first != feeder.zone) {
+      part = parts.try_emplace(feeder.zone).first;
     }
-    constraints.back().feeders.push_back({feeder.feeder, draft.thresholds[index]});
+    if (part->second.feeders.empty()) {
+      part->second.terms = select_terms(draft.terms, draft.thresholds[index]);
+    }
+    part->second.feeders.push_back({feeder.feeder, draft.thresholds[index]});
   }
+  return parts;
 }
 
 }  // namespace
 
 void export_table(const DraftTable& draft, std::size_t thread_count, ComputedTable& computed) {
-  computed.table.common = draft.get_common();
   for (ZoneId zone = 0; zone < draft.get_common().zone_count; ++zone) {
     computed.table.zones.push_back({zone});
   }
@@ -47,15 +51,26 @@ void export_table(const DraftTable& draft, std::size_t thread_count, ComputedTab
     computed.table.zones[feeder.zone].balance_feeders.push_back(
         {feeder.feeder, order.thresholds[rank]});
   }
-  for (ContingencyId contingency = 0; contingency < draft.get_singles().size(); ++contingency) {
-    const SingleEntry& single = draft.get_singles()[contingency];
-    add_constraint(order,
-                   make_explicit_entry({contingency}, single.shed.members.list_ranks(),
-                                       single.plan.binding_branches),
-                   computed);
-  }
-  for (const DraftConstraint& constraint : draft.get_constraints()) {
-    add_constraint(order, constraint, computed);
+  const std::vector<SingleEntry>& singles = draft.get_singles();
+  const std::vector<DraftConstraint>& drafts = draft.get_constraints();
+  std::vector<ZoneParts> parts(singles.size() + drafts.size());
+  run_parallel_for(parts.size(), thread_count, [&](std::uint32_t index) {
+    parts[index] = index < singles.size()
+                       ? split_by_zone(order, make_explicit_entry(
+                                                  {index}, singles[index].shed.members.list_ranks(),
+                                                  singles[index].plan.binding_branches))
+                       : split_by_zone(order, drafts[index - singles.size()]);
+  });
+  for (std::size_t index = 0; index < parts.size(); ++index) {
+    for (auto& [zone, constraint] : parts[index]) {
+      constraint.id = computed.details.constraints.size();
+      computed.table.zones[zone].constraints.push_back(std::move(constraint));
+    }
+    if (!parts[index].empty()) {
+      computed.details.constraints.push_back({index < singles.size()
+                                                  ? singles[index].plan.binding_branches
+                                                  : drafts[index - singles.size()].branches});
+    }
   }
   run_parallel_for(computed.table.zones.size(), thread_count,
                    [&](ZoneId zone) { index_armed_feeders(computed.table.zones[zone]); });

@@ -4,7 +4,7 @@
 
 namespace ras {
 
-/// Splits the draft by zone into computed.table, and fills computed.details.constraints.
+/// Splits the draft into computed.table.zones, and fills computed.details.constraints.
 void export_table(const DraftTable& draft, std::size_t thread_count, ComputedTable& computed);
 
 }  // namespace ras

@@ -5,6 +5,7 @@
 
 #include "arming/network/surplus_limit.hpp"
 #include "arming/units/unit_availability.hpp"
+#include "base/parallel_for.hpp"
 #include "grid/trippable_units.hpp"
 #include "scheme/table/unit_rule.hpp"
 
@@ -97,7 +98,7 @@ std::uint32_t round_up_to_kw(double power_mw) {
 UnitTrips make_unit_trips(const GridModel& model, const GridSnapshot& snapshot,
                           const Settings& settings, const PowerFlow& power_flow,
                           const FlowSolution& solution, const BalanceConstraint& balance,
-                          const UnitSet* considered_units) {
+                          const UnitSet* considered_units, std::size_t thread_count) {
   std::vector<AvailableUnit> units;
   for (const TrippableUnit& registered : model.trippable_units) {
     const UnitId id = registered.generator;
@@ -118,20 +119,22 @@ UnitTrips make_unit_trips(const GridModel& model, const GridSnapshot& snapshot,
     }
     // The power flow spreads the grid's losses and the meters' errors over every unit.
     const double high_mw = std::max<double>(output_mw, snapshot.generators[index].mw);
-    const ResponseShares shares = balance.compute_unit_shares(id);
-    units.push_back(
-        {.id = id,
-         .bus = generator.bus,
-         .substation = model.buses[generator.bus].substation,
-         .contingency = find_monitoring_contingency(model, id),
-         .radial_lines = std::move(lines),
-         .output_mw = output_mw,
-         .max_output_kw =
-             round_up_to_kw(std::clamp(generator.capacity_mw, high_mw, max_load_growth * high_mw)),
-         .loss_mw = high_mw + balance.get_headroom_mw() * std::max(shares.inertia, shares.governor),
-         .cost = registered.cost * output_mw,
-         .shares = shares});
+    units.push_back({.id = id,
+                     .bus = generator.bus,
+                     .substation = model.buses[generator.bus].substation,
+                     .contingency = find_monitoring_contingency(model, id),
+                     .radial_lines = std::move(lines),
+                     .output_mw = output_mw,
+                     .max_output_kw = round_up_to_kw(
+                         std::clamp(generator.capacity_mw, high_mw, max_load_growth * high_mw)),
+                     .loss_mw = high_mw,
+                     .cost = registered.cost * output_mw});
   }
+  run_parallel_for(units.size(), thread_count, [&](std::size_t index) {
+    AvailableUnit& unit = units[index];
+    unit.shares = balance.compute_unit_shares(unit.id);
+    unit.loss_mw += balance.get_headroom_mw() * std::max(unit.shares.inertia, unit.shares.governor);
+  });
   std::ranges::sort(units, {}, &AvailableUnit::id);
   const UnitLimits limits{static_cast<std::uint32_t>(1000 * compute_free_cap_mw(model, snapshot)),
                           compute_max_single_mw(model, solution, balance.get_main_island())};

@@ -12,7 +12,7 @@ namespace ras {
 UnitTrips make_unit_trips(const GridModel& model, const GridSnapshot& snapshot,
                           const Settings& settings, const PowerFlow& power_flow,
                           const FlowSolution& solution, const BalanceConstraint& balance,
-                          const UnitSet* considered_units);
+                          const UnitSet* considered_units, std::size_t thread_count);
 
 /// Fills CommonSection::units and the cap, with the same indices as in trips.
 void add_armed_units(const UnitTrips& trips, const ShedOrder& order, CommonSection& common);

@@ -5,6 +5,7 @@
 #include "base/codec.hpp"
 #include "base/errors.hpp"
 #include "base/hex.hpp"
+#include "base/parallel_for.hpp"
 #include "scheme/table/entry_cache.hpp"
 
 namespace ras {
@@ -28,12 +29,21 @@ StoredTable assign_table_id(StoredTable stored, const TableId& id) {
 }
 
 StoredTable make_stored_table(const ComputedTable& computed, const TableId& id,
-                              const TableHeader& header, std::uint64_t settings_revision) {
-  TableImage image = make_table_image(computed, header.format_level);
+                              const TableHeader& header, std::uint64_t settings_revision,
+                              std::size_t thread_count) {
+  TableImage image;
+  Bytes details;
+  bool has_valid_details = false;
+  run_concurrently(thread_count,
+                   {[&] { image = make_table_image(computed, header.format_level, thread_count); },
+                    [&] {
+                      details = encode_table_details(computed.details);
+                      has_valid_details = decode_table_details(details).has_value();
+                    }});
   image.header = header;
-  StoredTable stored = assign_table_id(
-      {std::move(image), encode_table_details(computed.details), settings_revision}, id);
-  if (!can_split_into_fragments(stored.image) || !decode_table_details(stored.details)) {
+  StoredTable stored =
+      assign_table_id({std::move(image), std::move(details), settings_revision}, id);
+  if (!can_split_into_fragments(stored.image) || !has_valid_details) {
     throw InputError("version {} is too large to be distributed", id.version);
   }
   return stored;

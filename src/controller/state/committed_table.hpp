@@ -30,7 +30,8 @@ using TablePointer = std::shared_ptr<const StoredTable>;
 StoredTable assign_table_id(StoredTable stored, const TableId& id);
 /// id is as for assign_table_id.
 StoredTable make_stored_table(const ComputedTable& computed, const TableId& id,
-                              const TableHeader& header, std::uint64_t settings_revision);
+                              const TableHeader& header, std::uint64_t settings_revision,
+                              std::size_t thread_count = 1);
 
 /// Decompresses a table, which takes milliseconds at rated size. Aborts if it is malformed: it
 /// comes from the authenticated log.

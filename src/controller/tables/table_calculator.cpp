@@ -156,7 +156,8 @@ Computation TableCalculator::make_leader_table(const TableInputs& inputs, Propos
             TableHeader header = base_header;
             complete_header(model, *snapshot, settings->settings, credited, computed, header);
             mark_phase_end("header");
-            StoredTable stored = make_stored_table(computed, id, header, settings->revision);
+            StoredTable stored =
+                make_stored_table(computed, id, header, settings->revision, thread_count);
             mark_phase_end("encoding");
             return ComputationResult{.command = CommitTable{std::move(stored)},
                                      .details = std::move(computed.details),

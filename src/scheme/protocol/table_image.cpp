@@ -1,26 +1,36 @@
 #include "scheme/protocol/table_image.hpp"
 
+#include "base/parallel_for.hpp"
+
 namespace ras {
 
-TableImage make_table_image(const ArmingTable& table, FormatLevel level) {
+TableImage make_table_image(const ArmingTable& table, FormatLevel level, std::size_t thread_count) {
   const SectionLayout layout =
       level >= FormatLevel::level_2 ? SectionLayout::packed : SectionLayout::plain;
   TableImage image;
-  image.common = encode_common_section(table.common, layout);
-  for (const ZoneSection& zone : table.zones) {
-    image.zones.push_back(encode_zone_section(zone, layout));
-  }
+  image.zones.resize(table.zones.size());
+  run_parallel_for(1 + table.zones.size(), thread_count, [&](std::size_t index) {
+    if (index == 0) {
+      image.common = encode_common_section(table.common, layout);
+    } else {
+      image.zones[index - 1] = encode_zone_section(table.zones[index - 1], layout);
+    }
+  });
   return image;
 }
 
-std::optional<ArmingTable> decode_arming_table(const TableImage& image, ListForm form) {
+std::optional<ArmingTable> decode_arming_table(const TableImage& image, ListForm form,
+                                               std::size_t thread_count) {
   auto common = decode_common_section(image.common, form);
   if (!common || common->zone_count != image.zones.size()) {
     return std::nullopt;
   }
   ArmingTable table{.common = std::move(*common)};
-  for (const Bytes& bytes : image.zones) {
-    auto zone = decode_zone_section(table.common, bytes, form);
+  std::vector<std::optional<ZoneSection>> zones(image.zones.size());
+  run_parallel_for(zones.size(), thread_count, [&](std::size_t index) {
+    zones[index] = decode_zone_section(table.common, image.zones[index], form);
+  });
+  for (std::optional<ZoneSection>& zone : zones) {
     if (!zone || zone->zone != table.zones.size()) {
       return std::nullopt;
     }

@@ -6,8 +6,10 @@
 namespace ras {
 
 /// Fills TableImage::common and TableImage::zones; the caller sets id and header.
-TableImage make_table_image(const ArmingTable& table, FormatLevel level = newest_format_level);
+TableImage make_table_image(const ArmingTable& table, FormatLevel level = newest_format_level,
+                            std::size_t thread_count = 1);
 std::optional<ArmingTable> decode_arming_table(const TableImage& image,
-                                               ListForm form = ListForm::unpacked);
+                                               ListForm form = ListForm::unpacked,
+                                               std::size_t thread_count = 1);
 
 }  // namespace ras

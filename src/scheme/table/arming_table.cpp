@@ -13,16 +13,25 @@ void index_armed_feeders(ZoneSection& zone) {
       std::ranges::for_each(constraint.feeders, visit);
     }
   };
-  visit_armed_feeders([&](const ArmedFeeder& armed) {
-    const auto next = std::ranges::lower_bound(zone.feeders, armed.feeder_index);
-    if (next == zone.feeders.end() || *next != armed.feeder_index) {
-      zone.feeders.insert(next, armed.feeder_index);
+  constexpr std::uint32_t no_index = UINT32_MAX;
+  // By FeederId.
+  std::vector<std::uint32_t> indices;
+  const auto insert_feeder = [&](FeederId feeder) {
+    if (feeder >= indices.size()) {
+      indices.resize(std::size_t{feeder} + 1, no_index);
     }
-  });
-  visit_armed_feeders([&](ArmedFeeder& armed) {
-    armed.feeder_index =
-        std::ranges::lower_bound(zone.feeders, armed.feeder_index) - zone.feeders.begin();
-  });
+    indices[feeder] = 0;
+  };
+  std::ranges::for_each(std::exchange(zone.feeders, {}), insert_feeder);
+  visit_armed_feeders([&](const ArmedFeeder& armed) { insert_feeder(armed.feeder_index); });
+  for (FeederId feeder = 0; feeder < indices.size(); ++feeder) {
+    if (indices[feeder] != no_index) {
+      indices[feeder] = zone.feeders.size();
+      zone.feeders.push_back(feeder);
+    }
+  }
+  visit_armed_feeders(
+      [&](ArmedFeeder& armed) { armed.feeder_index = indices[armed.feeder_index]; });
 }
 
 std::vector<std::vector<std::uint32_t>> compute_balance_loads(const ArmingTable& table) {

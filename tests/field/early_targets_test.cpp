@@ -57,6 +57,16 @@ TEST_F(EarlyTrips, OnlyAFeederThatACandidateOmitsWaitsForTheHold) {
   EXPECT_THAT(take_commands(), ElementsAre("2 table 6 0-1"));
 }
 
+TEST_F(EarlyTrips, NoTargetWaitsIfAReleasedEventHasFixedTheVersion) {
+  deliver(detector_a, EventNotice{make_held_event(6), {make_event(2, 5, 500ms)}});
+  EXPECT_THAT(take_commands(), ElementsAre("0 table 5 0-1", "1 table 5 0-1"));
+}
+
+TEST_F(EarlyTrips, EventThatTheNewerCandidateCoversFixesNoVersion) {
+  deliver(detector_a, EventNotice{make_held_event(6), {make_event(2, 5, 1500ms)}});
+  EXPECT_THAT(take_commands(), ElementsAre("0 table 6 0-1"));
+}
+
 TEST_F(EarlyTrips, OnlyTheTripThatWaitsIsLoggedWithItsCause) {
   const EventRecord event = make_held_event(6);
   deliver(detector_a, EventNotice{event});

@@ -247,6 +247,21 @@ TEST_F(SubstationStormTest, ThirdEventOpensNoReliefThatAFourthInFlightWithholds)
   EXPECT_KNOWN_BUG(std::ranges::count(take_commands(), "1 table 7 1-1") == 0);
 }
 
+TEST_F(SubstationStormTest, ReliefWaitsOnlyIfTwoDifferentContingenciesCanExceedTheBudget) {
+  const auto has_prompt_trip = [&](Version version, std::uint32_t budget) {
+    ArmingTable table = make_table(version);
+    table.common.storm = {.assured_count = 0, .budget = budget};
+    table.common.contingencies = {{.relief = 10}, {.relief = 10}, {.relief = 500}};
+    advance_to(2s * version + 500ms);
+    deliver_image(make_image(version, table));
+    take_commands();
+    deliver(detector_a, EventNotice{make_event(version % 2, version)});
+    return !take_commands().empty();
+  };
+  EXPECT_FALSE(has_prompt_trip(7, 519));
+  EXPECT_TRUE(has_prompt_trip(8, 520));
+}
+
 TEST_F(SubstationStormTest, OwnTableForAReportWithNoneDoesNotChooseTheVersionAfterAPause) {
   advance_to(11s);
   deliver({Role::detector, 2}, EventNotice{make_event(2, default_version)});

@@ -13,6 +13,24 @@ void keep_listed_ids(const std::vector<Id>& listed, std::vector<Id>& ids) {
   std::erase_if(ids, [&](Id id) { return !std::ranges::binary_search(listed, id); });
 }
 
+/// Whether a report that is no longer in flight names the table, which outlives the holds. The
+/// choice of such a table at the first held event is also that at any report which can still
+/// arrive.
+bool is_fixed_by_released_event(const EventLog& log, std::span<const EventRecord> held_events,
+                                const TableId& table) {
+  const TimePoint in_flight_from = held_events.front().detected_at - timing::arrival_bound;
+  const std::span<const EventRecord> open_events = log.find_events_since(table.snapshot_time);
+  // A report that names no table chooses one only until a pause.
+  return is_within_life(table, get_version_time(held_events.back()) + timing::event_life) &&
+         std::ranges::none_of(
+             open_events,
+             [](const EventRecord& event) { return event.table.version == default_version; }) &&
+         std::ranges::any_of(open_events, [&](const EventRecord& event) {
+           return event.table == table && !event.is_disarmed &&
+                  get_version_time(event) < in_flight_from;
+         });
+}
+
 }  // namespace
 
 EarlyTargets::EarlyTargets(std::span<const FeederId> own_feeders, std::span<const UnitId> own_units)
@@ -35,17 +53,20 @@ bool EarlyTargets::add_table(const TableId& id, const TableStore& tables) {
 }
 
 // A report that names the table can precede the held events, or replace one of them. The released
-// events then decide whether that table or one of theirs is used, and theirs can expire meanwhile.
-bool EarlyTargets::add_named_table(const EventLog& log, const EventRecord& first_held,
+// events then decide whether that table or one of theirs is used.
+bool EarlyTargets::add_named_table(const EventLog& log, std::span<const EventRecord> held_events,
                                    const TableId& named, const TableStore& tables) {
+  const EventRecord& first_held = held_events.front();
+  bool may_be_used = false;
   for (const Duration lead : {Duration{}, timing::arrival_bound}) {
     const TableId chosen = log.choose_table(
         {.id = first_held.id, .detected_at = first_held.detected_at - lead, .table = named});
     if (chosen.version != default_version && !add_table(chosen, tables)) {
       return false;
     }
+    may_be_used |= !is_fixed_by_released_event(log, held_events, chosen);
   }
-  return add_table(named, tables);
+  return !may_be_used || add_table(named, tables);
 }
 
 bool EarlyTargets::list_possible_tables(const EventLog& log,
@@ -58,7 +79,7 @@ bool EarlyTargets::list_possible_tables(const EventLog& log,
     std::uint16_t found_mask = 0;
     for (const TableId& id : std::views::keys(tables.get_tables())) {
       const std::uint16_t bit = get_candidate_bit(event.table.version, id.version) & mask;
-      if (bit != 0 && !add_named_table(log, held_events.front(), id, tables)) {
+      if (bit != 0 && !add_named_table(log, held_events, id, tables)) {
         return false;
       }
       found_mask |= bit;

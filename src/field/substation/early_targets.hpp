@@ -33,8 +33,8 @@ class EarlyTargets {
   /// Each returns false if tables lacks one of the versions, or they are not known.
   bool list_possible_tables(const EventLog& log, std::span<const EventRecord> held_events,
                             const TableStore& tables);
-  bool add_named_table(const EventLog& log, const EventRecord& first_held, const TableId& named,
-                       const TableStore& tables);
+  bool add_named_table(const EventLog& log, std::span<const EventRecord> held_events,
+                       const TableId& named, const TableStore& tables);
   bool add_table(const TableId& id, const TableStore& tables);
 
   std::span<const FeederId> own_feeders_;

@@ -531,11 +531,16 @@ bool is_near_budget(const CommonSection& common, std::span<const ContingencyId> 
       is_assured(common, prefix)) {
     return false;
   }
+  // A contingency opens at most once within timing::loss_window, so the two events differ.
   std::int64_t largest = 0;
+  std::int64_t second_largest = 0;
   for (const ContingencyRule& rule : common.contingencies) {
-    largest = std::max(largest, std::int64_t{rule.relief} + rule.depth - rule.supply);
+    const std::int64_t surplus = std::int64_t{rule.relief} + rule.depth - rule.supply;
+    second_largest = std::max(second_largest, std::min(largest, surplus));
+    largest = std::max(largest, surplus);
   }
-  return bound_surplus(common, prefix, extent, balance) + 2 * largest > common.storm.budget;
+  return bound_surplus(common, prefix, extent, balance) + largest + second_largest >
+         common.storm.budget;
 }
 
 EntryExtent compute_entry_extent(const CommonSection& common,

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "field/detector/event_stamper.hpp"
 #include "scheme/protocol/lease.hpp"
 
 namespace ras {
@@ -70,6 +71,28 @@ TEST_F(LeaseHolderTest, CandidatesAreUnknownIfOneIsOutOfTheMasksRange) {
   lease.versions.back().version = 25;
   add_lease();
   EXPECT_EQ(stamp_report(25, 12030ms), "55 ms:");
+}
+
+TEST_F(LeaseHolderTest, DisputedReportHasCandidatesOnlyIfItsPowerChangesNoEntry) {
+  ArmingTable table;
+  table.common.contingencies = {{}, {.loss = 10}, {.max_power_kw = INT32_MAX}};
+  TableStore tables;
+  tables.add({{TimePoint(10'600ms), 6},
+              {.activation_time = TimePoint(12s), .format_level = FormatLevel::level_1},
+              std::make_shared<const ArmingTable>(table)});
+  EventStamper stamper(9);
+  stamper.get_lease_holder().add_lease(lease, TimePoint(1s), TimePoint(11'500ms));
+  const auto find_candidates = [&](ContingencyId id, Duration time) {
+    const Detection detection{
+        .id = {id, 1}, .detected_at = TimePoint(time), .is_power_disputed = true};
+    const EventRecord event = stamper.stamp(detection, tables, TimePoint(1s), TimePoint(time));
+    EXPECT_TRUE(yields_to_partner(event));
+    return event.candidate_mask;
+  };
+  EXPECT_EQ(find_candidates(0, 13s), get_candidate_bit(6, 6));
+  EXPECT_EQ(find_candidates(1, 13s), 0) << "a supply";
+  EXPECT_EQ(find_candidates(2, 13s), 0) << "a radial line with no flow";
+  EXPECT_EQ(find_candidates(0, 12'030ms), 0) << "the detector lacks candidate 5";
 }
 
 TEST_F(LeaseHolderTest, ExpiredLeaseShortensNoHold) {

@@ -9,7 +9,25 @@
 #include "scheme/table/entry.hpp"
 
 namespace ras {
-namespace {}  // namespace
+namespace {
+
+/// The held tables, as in EventRecord::candidate_mask, if the event's power changes no entry of
+/// any. That holds for a line that separates no supply. Otherwise 0.
+std::uint16_t find_versions_that_ignore_power(const EventRecord& event, const TableStore& tables) {
+  std::uint16_t mask = 0;
+  for (const auto& [id, table] : tables.get_tables()) {
+    const auto& rules = table.content->common.contingencies;
+    const ContingencyId line = event.id.contingency;
+    if (line >= rules.size() || event.remaining_kw || rules[line].loss > 0 ||
+        rules[line].min_power_kw > 0 || rules[line].max_power_kw > 0) {
+      return 0;
+    }
+    mask |= get_candidate_bit(event.table.version, id.version);
+  }
+  return mask;
+}
+
+}  // namespace
 
 bool EventStamper::may_be_retired(const CachedTable& table, TimePoint started_at,
                                   TimePoint time) const {
@@ -75,8 +93,14 @@ EventRecord EventStamper::stamp(const Detection& detection, const TableStore& ta
   }
   event.table = table->id;
   if (!detection.is_power_disputed) {
-    const std::uint16_t candidate_mask = lease_holder_.shorten_hold(event, sent_at);
-    event.candidate_mask = table->header.format_level != FormatLevel::level_0 ? candidate_mask : 0;
+    event.candidate_mask = lease_holder_.shorten_hold(event, sent_at);
+  } else if (const std::uint16_t mask = lease_holder_.find_candidate_mask(event, sent_at);
+             (mask & ~find_versions_that_ignore_power(event, tables)) == 0) {
+    // The report still yields to its partner's, but both have the same targets.
+    event.candidate_mask = mask;
+  }
+  if (table->header.format_level == FormatLevel::level_0) {
+    event.candidate_mask = 0;
   }
   // Only a change of table justifies a hold past a deadline that the report can still meet.
   if (event.hold > timing::arrival_bound && event.send_delay < timing::trip_deadline &&

@@ -28,12 +28,21 @@ bool LeaseHolder::is_latest_version(Version version, TimePoint time) const {
          });
 }
 
-std::uint16_t LeaseHolder::shorten_hold(EventRecord& event, TimePoint sent_at) const {
+const LeasedVersion* LeaseHolder::find_named_version(const EventRecord& event,
+                                                     TimePoint sent_at) const {
   const auto named =
       std::ranges::find(lease_.versions, event.table.version, &LeasedVersion::version);
   if (named == lease_.versions.end() || sent_at >= lease_.valid_until ||
       lease_.valid_until - sent_at > get_max_lease_duration() ||
       !lease_.is_granted_to(detector_index_)) {
+    return nullptr;
+  }
+  return &*named;
+}
+
+std::uint16_t LeaseHolder::shorten_hold(EventRecord& event, TimePoint sent_at) const {
+  const LeasedVersion* const named = find_named_version(event, sent_at);
+  if (named == nullptr) {
     return 0;
   }
   // Every detector has named this version since then, and what was detected before has arrived.
@@ -47,9 +56,14 @@ std::uint16_t LeaseHolder::shorten_hold(EventRecord& event, TimePoint sent_at) c
     event.hold = std::clamp(unanimous_since + timing::arrival_bound - event.detected_at, Duration{},
                             event.send_delay + timing::arrival_bound);
   }
+  return find_candidate_mask(event, sent_at);
+}
+
+std::uint16_t LeaseHolder::find_candidate_mask(const EventRecord& event, TimePoint sent_at) const {
+  const LeasedVersion* const named = find_named_version(event, sent_at);
   // The partner's report can win until this one is released.
   const TimePoint released_at = event.detected_at + event.hold;
-  if (event.hold == Duration{} || released_at >= lease_.valid_until) {
+  if (named == nullptr || event.hold == Duration{} || released_at >= lease_.valid_until) {
     return 0;
   }
   std::uint16_t mask = get_candidate_bit(named->version, named->version);

@@ -25,8 +25,13 @@ class LeaseHolder {
   /// Shortens the full hold of event, which names a version, as far as the lease allows. Returns
   /// its EventRecord::candidate_mask.
   std::uint16_t shorten_hold(EventRecord& event, TimePoint sent_at) const;
+  /// The same result for the hold that the event has.
+  std::uint16_t find_candidate_mask(const EventRecord& event, TimePoint sent_at) const;
 
  private:
+  /// The version that the event names, or nullptr unless the lease is valid and lists it.
+  const LeasedVersion* find_named_version(const EventRecord& event, TimePoint sent_at) const;
+
   std::uint32_t detector_index_;
   Lease lease_;
   TimePoint received_at_{};

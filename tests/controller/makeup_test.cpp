@@ -219,6 +219,26 @@ TEST_F(Makeup, UnderfrequencyTripsWithoutAQuorumAreCounted) {
   expect_entry_shed();
 }
 
+TEST_F(Makeup, OrderIsNotRepeatedAfterAnUncommittedTripOfTheFrequencyLoop) {
+  jam_targets(8);
+  shed_for(largest);
+  run_until([&] { return !get_ordered_feeders(BreakerAction::trip).empty(); });
+  split_controllers();
+  const FeederId feeder = model.feeders.size() - 1;
+  Confirmation confirmation{.sent_at = get_now()};
+  confirmation.trips.push_back({feeder, std::nullopt, default_version, TripCause::frequency_loop,
+                                TripOutcome::tripped, get_now(),
+                                static_cast<float>(grid.get_feeder_load_mw(feeder))});
+  open_feeder(feeder);
+  send_to_controllers(get_substation(feeder), confirmation);
+  // Every copy of the order until now is lost.
+  for (Node& node : nodes) {
+    node.record.messages.clear();
+  }
+  execute_orders_for(2s);
+  EXPECT_THAT(ordered_feeders, IsEmpty());
+}
+
 TEST_F(Makeup, StageThatTheFrequencyHasReachedIsCountedBeforeItTrips) {
   jam_targets(std::ssize(entry));
   split_controllers();

@@ -83,6 +83,30 @@ TEST_F(Relief, CommandedLossWithNoTripRecordDoesNotRaiseTheBound) {
   EXPECT_LE(shed_mw, 1.05 * stepped_entry_mw);
 }
 
+// The controllers miss the event and its shed. After the gap the flows arrive before the positions.
+TEST_F(Relief, PositionsFromBeforeAGapInTheTelemetryDoNotRaiseTheBound) {
+  std::map<FeederId, PointSample> samples_before_gap;
+  for (FeederId feeder = 0; feeder < model.feeders.size(); ++feeder) {
+    samples_before_gap[feeder] = grid.measure_point({PointKind::feeder, feeder});
+  }
+  for (Node& node : nodes) {
+    node.is_cut_from_field = true;
+  }
+  const double stepped_entry_mw = shed_after_load_step(10);
+  execute_orders_for(1500ms);
+  edit_sample = [&](PointSample& sample) {
+    if (sample.point.kind == PointKind::feeder) {
+      sample = samples_before_gap.at(sample.point.index);
+    }
+  };
+  for (Node& node : nodes) {
+    node.is_cut_from_field = false;
+  }
+  execute_orders_for(1500ms);
+  edit_sample = [](PointSample& /*sample*/) {};
+  expect_proposal(stepped_entry_mw);
+}
+
 TEST_F(Relief, SettingAllowsReliefBeyondTheEntry) {
   change_settings([](Settings& settings) { settings.allows_relief_beyond_entry = true; });
   const double stepped_entry_mw = shed_after_load_step(10);

@@ -103,6 +103,17 @@ TablePointer find_bounding_table(const History& history, const RecentLoss& loss)
   return table && is_within_life(table->image.id, loss.time) ? table : nullptr;
 }
 
+/// Whether the feeder's position is still that from before a gap in its substation's telemetry, and
+/// the gap ended after the time. The feeder can then have opened for an event that was missed too.
+bool is_position_outdated(const EstimateContext& context, FeederId feeder, TimePoint since,
+                          TimePoint now) {
+  const TimePoint resumed_at = context.estimator.nodes.get_resumption_time(
+      context.get_model().get_feeder_substation(feeder));
+  return resumed_at > since && now < resumed_at + get_max_value_age() &&
+         context.estimator.breakers.is_closed(feeder) &&
+         context.estimator.breakers.get_position_time(feeder) < resumed_at - timing::arrival_bound;
+}
+
 /// What the scheme can have shed since the time. Sets used_feeders. A silent target counts unless
 /// its area's balance shows it connected, and a loop's own order until it is shown to have failed.
 double sum_shed_mw(const EstimateContext& context, const InfeedMeter& infeed_meter,
@@ -143,7 +154,8 @@ double sum_shed_mw(const EstimateContext& context, const InfeedMeter& infeed_met
       if (cause != TripCause::manual && !is_frequency_cause(cause)) {
         shed_mw += std::max<double>(table_mw, opening ? opening->removed.upper_mw : trip->load_mw);
       }
-    } else if (unrefuted_feeders.contains(feeder)) {
+    } else if (unrefuted_feeders.contains(feeder) ||
+               is_position_outdated(context, feeder, since, now)) {
       shed_mw += table_mw;
     } else if (silent_targets.contains(feeder)) {
       shed_mw += table_mw * (1 - infeed_meter.get_connected_share(feeder, since));

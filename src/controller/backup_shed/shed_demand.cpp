@@ -191,12 +191,8 @@ bool is_order_needed(const TelemetryContext& context, const TripOrder& order, Ti
   }
   if (const auto event = order.get_replaced_event()) {
     // The next plan counts what the frequency loop has shed since this one.
-    const std::vector<TripRecord>& trips = *history.other_trips;
     return compute_required_mw(context, history.find_episode(*event), now) &&
-           std::none_of(
-               std::ranges::lower_bound(trips, order.issued_at, {}, &TripRecord::commanded_at),
-               trips.end(),
-               [](const TripRecord& trip) { return trip.cause == TripCause::frequency_loop; });
+           !context.estimator.openings.has_trip_since(TripCause::frequency_loop, order.issued_at);
   }
   const auto is_overloaded = [&](const MeasuredOverload& overload) {
     return std::ranges::any_of(

@@ -260,6 +260,12 @@ std::optional<TripRecord> OpeningEstimator::find_trip_record(ActuatorId actuator
   return known != nullptr ? std::optional(known->trip) : std::nullopt;
 }
 
+bool OpeningEstimator::has_trip_since(TripCause cause, TimePoint since) const {
+  return std::ranges::any_of(trips_, [&](const auto& item) {
+    return item.second.trip.cause == cause && item.second.trip.commanded_at >= since;
+  });
+}
+
 bool OpeningEstimator::has_unstored_trip() const {
   return std::ranges::any_of(state_.get_ledger().get_entries(), [&](const auto& item) {
     const auto& [feeder, entry] = item;

@@ -56,6 +56,8 @@ class OpeningEstimator {
 
   /// The substation's latest record, if that is of a command at or after the time.
   std::optional<TripRecord> find_trip_record(ActuatorId actuator, TimePoint since) const;
+  /// Whether any actuator's latest record has the cause, and is of a command at or after the time.
+  bool has_trip_since(TripCause cause, TimePoint since) const;
   /// Whether a feeder of unknown load is proven to be open by a trip that the history lacks, as
   /// after a restore from backup.
   bool has_unstored_trip() const;

@@ -84,12 +84,4 @@ These broke a promise in `ras-simulate` on release 0.3, commit 28c30d55. Any new
 | `focused` | 330037, 330050, 330114, 330181, 330185, 41001, 41035 |
 | `units` | 41045, 41065, and 32005, in which a detector reported 60.3 MW for a loss of 52.4, 1.1 s after a step of the load |
 
-These broke one on commit 29aaae70. The first three are among the tests' seeds, and pass since only because their schedule has moved.
-
-| mix | seed | finding |
-| --- | --- | --- |
-| `broad` | 11 | Relief 4.6 MW over its bound, on a version whose losses had returned, after a shed by the local default |
-| `broad` | 26 | 35.8 MW outside the stored entry. Neither detector's report was held, and they probably differ in power |
-| `broad` | 35 | A make-up over its bound, after 200 MW of the frequency loop |
-
 On commit f56aced7, `focused` 881014 has a trip at 281 ms and 881021 a wrong power, and `broad` 881002 and 881036 exceed a bound.

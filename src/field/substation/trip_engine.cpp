@@ -221,6 +221,8 @@ bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool 
   }
   if (table == nullptr) {
     context_.table_receiver.request_table(prefix.table, now);
+  } else {
+    selector_.set_witness_cutoff(find_witness_cutoff(prefix, table->content->common, now));
   }
   if (is_held(prefix, now)) {
     command_early_targets(live, prefix, now);
@@ -314,6 +316,14 @@ bool TripEngine::awaits_earlier_events(const EventRecord& event, TimePoint now) 
   return is_held_until(context_.clock.get_release_time(
                            {.detected_at = event.detected_at, .hold = timing::arrival_bound}, now),
                        now);
+}
+
+TimePoint TripEngine::find_witness_cutoff(const EventPrefix& prefix, const CommonSection& common,
+                                          TimePoint now) {
+  const auto first = std::ranges::find_if(prefix.events, [&](const EventRecord& event) {
+    return has_witnessed_excess(common, event) && awaits_earlier_events(event, now);
+  });
+  return first != prefix.events.end() ? first->detected_at : no_deadline;
 }
 
 // A report that was sent after the last event cannot change its version.

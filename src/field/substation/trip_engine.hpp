@@ -88,6 +88,10 @@ class TripEngine {
   bool is_held_until(TimePoint release_at, TimePoint now);
   /// Whether an earlier event, which could withhold the event's relief, can still be in flight.
   bool awaits_earlier_events(const EventRecord& event, TimePoint now);
+  /// What a loss adds beyond its table's power waits for the partner's report, which can win with a
+  /// lower witness. Returns the date of the first event that waits so, and schedules the release.
+  TimePoint find_witness_cutoff(const EventPrefix& prefix, const CommonSection& common,
+                                TimePoint now);
   /// When other, a member of the prefix, stops holding its last event; now if it does not.
   TimePoint get_release_time(const EventRecord& other, const EventPrefix& prefix,
                              TimePoint now) const;

@@ -1,6 +1,7 @@
 #include "scheme/protocol/episode_balance.hpp"
 
 #include <ranges>
+#include <utility>
 
 #include "scheme/protocol/balance_step.hpp"
 #include "scheme/protocol/default_layout.hpp"
@@ -23,6 +24,13 @@ bool is_armed(const CommonSection& common, ContingencyId id) {
 }
 
 }  // namespace
+
+bool has_witnessed_excess(const CommonSection& common, const EventRecord& event) {
+  const ContingencyId id = event.id.contingency;
+  return is_armed(common, id) && common.contingencies[id].max_excess > 0 &&
+         std::cmp_greater(std::min(event.power_kw.value_or(0), event.witness_kw.value_or(0)),
+                          common.contingencies[id].max_power_kw);
+}
 
 void EpisodeBalance::reserve_events(std::size_t event_count) {
   series_.reserve(event_count);
@@ -75,8 +83,9 @@ void EpisodeBalance::add_event(const CommonSection& common, const EventRecord& e
     const std::int64_t start_kw = reported_kw == 0 && kind == StepKind::opening && rule != nullptr
                                       ? std::int64_t{rule->power_kw}
                                       : std::max<std::int64_t>(reported_kw, 0);
-    series_.push_back({id, start_kw, std::min<std::int64_t>(start_kw, event.witness_kw.value_or(0)),
-                       start_kw, start_kw});
+    const std::int64_t witness_kw =
+        event.detected_at < witness_cutoff_ ? event.witness_kw.value_or(0) : 0;
+    series_.push_back({id, start_kw, std::min(start_kw, witness_kw), start_kw, start_kw});
     series_.back().stated_kw = event.lost_supply_kw.value_or(0);
   }
   Series& series = is_first ? series_.back() : *latest;

@@ -12,8 +12,14 @@
 
 namespace ras {
 
+/// Whether EventRecord::witness_kw can raise the entry. The two reports of a loss have different
+/// witnesses, so their entries can then differ.
+bool has_witnessed_excess(const CommonSection& common, const EventRecord& event);
+
 class EpisodeBalance {
  public:
+  /// Later evaluations ignore the witness of each event that was detected at or after the time.
+  void set_witness_cutoff(TimePoint time) { witness_cutoff_ = time; }
   /// Lets evaluate_events run without allocating, for up to event_count events.
   void reserve_events(std::size_t event_count);
   /// Replaces the episode. events are in detection order.
@@ -50,6 +56,7 @@ class EpisodeBalance {
   std::vector<Series> series_;
   std::vector<ContingencyId> members_;
   EntryExtent extent_;
+  TimePoint witness_cutoff_ = TimePoint::max();
   std::uint32_t manual_shed_kw_ = 0;
   bool has_late_member_ = false;
 };

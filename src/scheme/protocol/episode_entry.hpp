@@ -49,6 +49,8 @@ class TargetSelector {
   /// Lets the selections run without allocating, for up to so many events and armed actuators.
   void reserve_buffers(std::size_t event_count, std::size_t feeder_count,
                        std::size_t unit_count = 0);
+  /// See EpisodeBalance::set_witness_cutoff.
+  void set_witness_cutoff(TimePoint time) { balance_.set_witness_cutoff(time); }
   /// What the last event adds to the entry, less what an open event has added on an earlier
   /// version. table is the content of prefix.table. The result is in ascending order, and is valid
   /// until the next call.

@@ -23,6 +23,7 @@ enum class WaitCause : std::uint8_t {
   covering_candidate,
   differing_candidates,
   storm_budget,
+  witnessed_excess,
   missing_table,
   top_up,
   later_report,
@@ -30,19 +31,11 @@ enum class WaitCause : std::uint8_t {
 };
 
 inline std::string_view to_string(WaitCause cause) {
-  constexpr std::array names = {"no_lease",
-                                "expired_lease",
-                                "disputed_power",
-                                "input_queue",
-                                "unknown_candidates",
-                                "missing_candidate",
-                                "covering_candidate",
-                                "differing_candidates",
-                                "storm_budget",
-                                "missing_table",
-                                "top_up",
-                                "later_report",
-                                "local_default"};
+  constexpr std::array names = {"no_lease",           "expired_lease",        "disputed_power",
+                                "input_queue",        "unknown_candidates",   "missing_candidate",
+                                "covering_candidate", "differing_candidates", "storm_budget",
+                                "witnessed_excess",   "missing_table",        "top_up",
+                                "later_report",       "local_default"};
   return names.at(static_cast<std::size_t>(cause));
 }
 

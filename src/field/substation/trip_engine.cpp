@@ -222,7 +222,9 @@ bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool 
   if (table == nullptr) {
     context_.table_receiver.request_table(prefix.table, now);
   } else {
-    selector_.set_witness_cutoff(find_witness_cutoff(prefix, table->content->common, now));
+    const TimePoint cutoff = find_witness_cutoff(prefix, table->content->common, now);
+    selector_.set_witness_cutoff(cutoff);
+    live.wait_cause = cutoff != no_deadline ? WaitCause::witnessed_excess : live.wait_cause;
   }
   if (is_held(prefix, now)) {
     command_early_targets(live, prefix, now);

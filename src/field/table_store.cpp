@@ -5,6 +5,7 @@
 #include "scheme/protocol/episode.hpp"
 #include "scheme/protocol/table_image.hpp"
 #include "scheme/table/default_codec.hpp"
+#include "scheme/table/entry_cache.hpp"
 
 namespace ras {
 
@@ -21,6 +22,26 @@ std::optional<ArmingTable> decode_zone_table(const TableImage& image, ZoneId zon
   ArmingTable table{std::move(*common)};
   table.zones.push_back(std::move(*section));
   return table;
+}
+
+/// A substation's cache has its memory in advance: for the extents of about 64 open events that
+/// arrive out of order, and for the entries of the latest few.
+std::shared_ptr<const ArmingTable> share_with_entry_cache(ArmingTable table, bool is_one_zone) {
+  constexpr std::size_t max_extent_count = 2048;
+  constexpr std::size_t max_entry_count = 8;
+  constexpr std::size_t extent_bytes = 48 << 10;
+  constexpr std::size_t entry_overhead_bytes = 512;
+  EntryCache::Capacity extents{max_extent_count};
+  EntryCache::Capacity entries{max_entry_count};
+  if (is_one_zone) {
+    extents.reserved_bytes = extent_bytes;
+    entries.reserved_bytes =
+        max_entry_count *
+        (entry_overhead_bytes + sizeof(FeederId) * table.zones.front().feeders.size());
+  }
+  const auto shared = std::make_shared<ArmingTable>(std::move(table));
+  shared->common.entries.set_cache(std::make_shared<EntryCache>(extents, entries));
+  return shared;
 }
 
 }  // namespace
@@ -40,7 +61,7 @@ std::optional<CachedTable> decode_cached_table(const TableImage& image, std::opt
   }
   return CachedTable{.id = image.id,
                      .header = image.header,
-                     .content = std::make_shared<const ArmingTable>(std::move(*content)),
+                     .content = share_with_entry_cache(std::move(*content), zone.has_value()),
                      .received_at = now};
 }
 

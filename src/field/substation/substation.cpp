@@ -121,6 +121,7 @@ void SubstationNode::process_table(const TableImage& image, const SharedFragment
   }
   // The detectors store this layout too, and a restart must find the same one here.
   journal_default_state(now);
+  trips_.invalidate_evaluations();
   evaluate_events(now);
   orders_.retry_close_order(now);
 }
@@ -268,6 +269,7 @@ bool SubstationNode::process_message(const ReceivedMessage& received, TimePoint 
       !orders_.execute_order(*order, now)) {
     count_drop(DropCause::expired);
   }
+  trips_.invalidate_evaluations();
   journal_eventless_trips(now);
   return true;
 }
@@ -299,6 +301,9 @@ void SubstationNode::process_samples(std::span<const PointSample> samples, TimeP
       sample.is_valid = frequency.is_valid = false;
     }
     process_frequency(frequency, received_at, now);
+  }
+  if (has_changed) {
+    trips_.invalidate_evaluations();
   }
   const auto state_openings = [&](auto& bank) {
     for (const UncommandedOpening& opening : bank.take_uncommanded_openings()) {
@@ -494,6 +499,7 @@ void SubstationNode::shift_record_times(Duration step) {
 }
 
 void SubstationNode::restart_role_timers(TimePoint now) {
+  trips_.invalidate_evaluations();
   orders_.restart_timers(now);
   breakers_.restart_timers(now);
   units_.restart_timers(now);

@@ -34,6 +34,7 @@ class SubstationNode final : public FieldNode {
   void handle_missed_state(std::span<const PointSample> samples) override;
   void handle_stop(Duration monotonic) override;
   void handle_write_result(StoredFile file, bool is_durable, Duration monotonic) override;
+  std::size_t get_evaluation_count() const { return trips_.get_evaluation_count(); }
 
  private:
   bool needs_notice(const EventNotice& notice) const override {

@@ -114,13 +114,23 @@ void TripEngine::add_notice(const EventNotice& notice, TimePoint now) {
   if (!needs_bitmap(live, notice.targets)) {
     return;
   }
+  if (live.bitmap.has_top_up != notice.targets.has_top_up) {
+    live.evaluation = {};
+  }
   live.bitmap = notice.targets;
   for (const FeederId feeder : decode_target_bitmap(notice.targets)) {
     const BitmapFeeder target{notice.targets.version, feeder, notice.targets.doubtful_event_count};
     if (context_.breakers.has_feeder(feeder) &&
         std::ranges::count(live.bitmap_feeders, target) == 0) {
       live.bitmap_feeders.push_back(target);
+      live.evaluation = {};
     }
+  }
+}
+
+void TripEngine::invalidate_evaluations() {
+  for (LiveEvent& live : live_events_) {
+    live.evaluation = {};
   }
 }
 
@@ -141,14 +151,23 @@ bool TripEngine::trip_targets(bool is_degraded, TimePoint now) {
                             : !is_live(live.report, now);
   });
   bool has_used_default = false;
-  for (const EventRecord& event : context_.events.get_events()) {
-    if (is_live(event, now)) {
-      has_used_default |= trip_event(find_or_add_live_event(event, now), event, is_degraded, now);
+  for (const EventRecord& event : context_.events.find_events_since(now - timing::event_life)) {
+    if (!is_live(event, now)) {
+      continue;
+    }
+    LiveEvent& live = find_or_add_live_event(event, now);
+    if (const std::uint64_t revision = context_.events.get_revision(event);
+        revision != live.evaluation.revision) {
+      live.evaluation = {revision};
+    }
+    if (live.evaluation.stage != Evaluation::Stage::complete) {
+      has_used_default |= trip_event(live, event, is_degraded, now);
     }
   }
   // Held quotas come after every real event has been counted.
   for (LiveEvent& live : live_events_) {
     if (live.report.id.is_test) {
+      live.evaluation = {};
       has_used_default |= evaluate_event(live, live.report, is_degraded, now);
     } else if (live.held_quota_kw > 0) {
       const EventRecord* const known = context_.events.find_loss(live.report);
@@ -233,6 +252,12 @@ bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool 
   confirm_early_trips(live, event, prefix.table.version, now);
   selection_.clear();
   if (table != nullptr) {
+    if (live.evaluation.stage == Evaluation::Stage::awaiting_earlier_events &&
+        awaits_earlier_events(event, now)) {
+      live.wait_cause = WaitCause::storm_budget;
+      return false;
+    }
+    ++evaluation_count_;
     std::ranges::set_intersection(selector_.select_targets(context_.events, prefix, *table->content,
                                                            context_.tables.make_table_finder()),
                                   context_.breakers.get_feeders(), std::back_inserter(selection_));
@@ -241,6 +266,7 @@ bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool 
         selector_.is_relief_in_doubt(table->content->common, prefix.events) &&
         awaits_earlier_events(event, now)) {
       live.wait_cause = WaitCause::storm_budget;
+      live.evaluation.stage = Evaluation::Stage::awaiting_earlier_events;
       return false;
     }
     command_units(event, prefix.table.version, now);
@@ -248,6 +274,7 @@ bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool 
     append_undone_trips(prefix);
     append_top_up(live, prefix, *table);
     live.used_version = prefix.table.version;
+    live.evaluation.stage = Evaluation::Stage::complete;
   } else {
     live.wait_cause = WaitCause::missing_table;
     append_bitmap_feeders(live, prefix, now);
@@ -359,8 +386,18 @@ void TripEngine::command_early_targets(LiveEvent& live, const EventPrefix& prefi
     const TimePoint release_at = get_release_time(event, prefix, now);
     return release_at != now && release_at > holds_ended_at_;
   });
-  live.wait_cause = early_targets_.select_targets(
-      context_.events, prefix, {first_held, prefix.events.end()}, context_.tables, selector_);
+  const std::span held_events(first_held, prefix.events.end());
+  Evaluation& evaluation = live.evaluation;
+  if (evaluation.stage == Evaluation::Stage::early_targets &&
+      evaluation.held_count == held_events.size()) {
+    live.wait_cause = evaluation.early_cause;
+    return;
+  }
+  ++evaluation_count_;
+  live.wait_cause = early_targets_.select_targets(context_.events, prefix, held_events,
+                                                  context_.tables, selector_);
+  evaluation = {evaluation.revision, Evaluation::Stage::early_targets, held_events.size(),
+                live.wait_cause};
   selection_.assign(early_targets_.get_feeders().begin(), early_targets_.get_feeders().end());
   unit_selection_.assign(early_targets_.get_units().begin(), early_targets_.get_units().end());
   if (!selection_.empty() || !unit_selection_.empty()) {

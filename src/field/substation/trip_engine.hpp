@@ -29,6 +29,11 @@ class TripEngine {
   /// Commands the targets of every live event that is not held. Returns whether the local default
   /// has acted.
   bool trip_targets(bool is_degraded, TimePoint now);
+  /// trip_targets evaluates an event again only after a change of its prefix, hold or bitmap. Call
+  /// this after a change of any other input: the tables, the actuators or the time.
+  void invalidate_evaluations();
+  /// How often an event has been evaluated on a table.
+  std::size_t get_evaluation_count() const { return evaluation_count_; }
   bool has_live_event() const { return !live_events_.empty(); }
   /// When the next hold ends.
   TimePoint get_deadline() const { return release_at_; }
@@ -41,6 +46,18 @@ class TripEngine {
     std::uint16_t doubtful_event_count = 0;
 
     bool operator==(const BitmapFeeder&) const = default;
+  };
+
+  /// How far an event's evaluation on its table has come.
+  struct Evaluation {
+    enum class Stage : std::uint8_t { none, early_targets, awaiting_earlier_events, complete };
+
+    /// EventLog::get_revision, or 0 for a test.
+    std::uint64_t revision = 0;
+    Stage stage = Stage::none;
+    /// Stage::early_targets only: the length of the prefix from its first held event on.
+    std::size_t held_count = 0;
+    WaitCause early_cause = WaitCause::later_report;
   };
 
   struct LiveEvent {
@@ -68,6 +85,7 @@ class TripEngine {
     /// selected every early trip.
     Version early_version = default_version;
     std::uint16_t early_version_mask = 0;
+    Evaluation evaluation;
   };
 
   bool is_live(const EventRecord& event, TimePoint now) const;
@@ -127,6 +145,7 @@ class TripEngine {
   std::vector<std::optional<TimePoint>> unit_event_times_;
   TimePoint holds_ended_at_{};
   TimePoint release_at_ = no_deadline;
+  std::size_t evaluation_count_ = 0;
 
   // Reused buffers.
   TargetSelector selector_;

@@ -101,6 +101,7 @@ void EventLog::record_arrival(const EventRecord& report, TimePoint received_at) 
                           has_overtaken)) {
     late_arrivals_[late_arrival_count_++ % late_arrivals_.size()] = {
         report.id.contingency, report.detected_at, received_at};
+    reset_states(TimePoint::min());
   }
 }
 
@@ -111,18 +112,33 @@ void EventLog::add_report(const EventRecord& report, TimePoint now) {
 }
 
 void EventLog::replace_report(const EventRecord& report) {
+  TimePoint changed_at = report.detected_at;
   if (const EventRecord* const known = find_loss(report)) {
+    changed_at = std::min(changed_at, known->detected_at);
     events_.erase(events_.begin() + (known - events_.data()));
   }
   events_.insert(
       std::ranges::upper_bound(events_, get_detection_order(report), {}, get_detection_order),
       report);
+  reset_states(changed_at);
+}
+
+// A report takes part in the choice of version only for the events after it in version order.
+void EventLog::reset_states(TimePoint changed_at) {
+  const auto first_affected = std::ranges::find_if(events_, [&](const EventRecord& event) {
+    return std::max(event.detected_at, get_version_order(event).first) >= changed_at;
+  });
+  states_.resize(first_affected - events_.begin());
+  states_.resize(events_.size(), {++revision_});
 }
 
 const EventRecord* EventLog::find_loss(const EventRecord& report) const {
   for (const EventRecord& known : events_ | std::views::reverse) {
     if (is_same_loss(report, known)) {
       return &known;
+    }
+    if (!report.id.is_test && known.detected_at + timing::loss_window < report.detected_at) {
+      break;
     }
   }
   return nullptr;
@@ -141,10 +157,11 @@ const EventRecord* EventLog::find_latest_armed(TimePoint time) const {
   return nullptr;
 }
 
-TableId EventLog::get_named_table(const EventRecord& event) const {
+TableId EventLog::get_named_table(const EventRecord& event, bool& uses_own_table) const {
   if (names_roster(event)) {
     return {};
   }
+  uses_own_table |= event.table.version == default_version;
   return event.table.version != default_version ? event.table : find_own_table_(event.detected_at);
 }
 
@@ -160,6 +177,21 @@ std::pair<TimePoint, EventId> EventLog::get_version_order(const EventRecord& eve
 }
 
 TableId EventLog::choose_table(const EventRecord& event) const {
+  const bool is_logged =
+      !std::less()(&event, events_.data()) && std::less()(&event, events_.data() + events_.size());
+  const EventState* const state = is_logged ? &states_[&event - events_.data()] : nullptr;
+  if (is_logged && state->table) {
+    return *state->table;
+  }
+  bool uses_own_table = false;
+  const TableId table = compute_table_choice(event, uses_own_table);
+  if (is_logged && !uses_own_table) {
+    state->table = table;
+  }
+  return table;
+}
+
+TableId EventLog::compute_table_choice(const EventRecord& event, bool& uses_own_table) const {
   const auto order = get_version_order(event);
   const auto is_usable = [&](const TableId& id) {
     return is_within_life(id, event.detected_at, timing_.table_life);
@@ -169,7 +201,7 @@ TableId EventLog::choose_table(const EventRecord& event) const {
       std::views::filter([&](const EventRecord& other) {
         return !event.id.is_test && !other.is_disarmed && get_version_order(other) < order;
       });
-  TableId newest = get_named_table(event);
+  TableId newest = get_named_table(event, uses_own_table);
   for (const EventRecord& earlier : earlier_events) {
     newest = is_usable(earlier.table) ? std::max(newest, earlier.table) : newest;
   }
@@ -191,8 +223,9 @@ TableId EventLog::choose_table(const EventRecord& event) const {
     if (earlier.detected_at > chosen_order.first) {
       break;
     }
-    const TableId table =
-        earlier.detected_at >= overlap_from ? get_named_table(earlier) : earlier.table;
+    const TableId table = earlier.detected_at >= overlap_from
+                              ? get_named_table(earlier, uses_own_table)
+                              : earlier.table;
     if (is_covered(newest, earlier)) {
       last_covered = &earlier;
     } else if (is_usable(table) && (last_covered == nullptr || is_covered(table, *last_covered)) &&

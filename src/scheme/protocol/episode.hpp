@@ -69,7 +69,7 @@ struct EventPrefix {
 };
 
 /// One report of each recent loss, in detection order. A span or pointer into it is valid until the
-/// next change.
+/// next change. Its const functions fill a cache, so only one thread may use a log.
 class EventLog {
  public:
   using TableLookup = std::function<TableId(TimePoint detected_at)>;
@@ -97,16 +97,26 @@ class EventLog {
   EventPrefix find_prefix(const EventRecord& event) const;
   /// EventPrefix::table. The event need not be in the log.
   TableId choose_table(const EventRecord& event) const;
+  /// event is a reference into the log. The result is positive, and changes whenever a change of
+  /// the log can have changed the prefix of this event or of an earlier one.
+  std::uint64_t get_revision(const EventRecord& event) const {
+    return states_.at(&event - events_.data()).revision;
+  }
   std::span<const EventRecord> get_events() const { return events_; }
   std::span<const EventRecord> find_events_since(TimePoint time) const;
   /// The latest loss of an armed contingency that was detected by the time, or nullptr.
   const EventRecord* find_latest_armed(TimePoint time) const;
 
   /// Lets count more events be added without allocating.
-  void reserve_events(std::size_t count) { events_.reserve(events_.size() + count); }
+  void reserve_events(std::size_t count) {
+    events_.reserve(events_.size() + count);
+    states_.reserve(events_.size() + count);
+  }
   template <typename Predicate>
   void erase_events(Predicate predicate) {
-    std::erase_if(events_, predicate);
+    if (std::erase_if(events_, predicate) > 0) {
+      reset_states(TimePoint::min());
+    }
   }
 
  private:
@@ -116,13 +126,26 @@ class EventLog {
     TimePoint received_at{};
   };
 
-  TableId get_named_table(const EventRecord& event) const;
+  struct EventState {
+    std::uint64_t revision = 0;
+    /// The result of choose_table, unless that depends on find_own_table_.
+    mutable std::optional<TableId> table;
+  };
+
+  /// Call it after a change of the reports that were detected at changed_at or later.
+  void reset_states(TimePoint changed_at);
+  /// Both set uses_own_table if they call find_own_table_.
+  TableId compute_table_choice(const EventRecord& event, bool& uses_own_table) const;
+  TableId get_named_table(const EventRecord& event, bool& uses_own_table) const;
   /// get_version_time, or the time of a late arrival.
   std::pair<TimePoint, EventId> get_version_order(const EventRecord& event) const;
 
   TableLookup find_own_table_;
   EpisodeTiming timing_;
   std::vector<EventRecord> events_;
+  /// Parallel to events_.
+  std::vector<EventState> states_;
+  std::uint64_t revision_ = 0;
   /// A ring, so that the trip path allocates nothing.
   std::array<LateArrival, 8> late_arrivals_{};
   std::size_t late_arrival_count_ = 0;

@@ -94,10 +94,8 @@ void TargetSelector::collect_entry(const ArmingTable& table, std::span<const Eve
   if (cache == nullptr || events.empty() || events.back().id.is_test) {
     return collect_zone_entries(table, events, extent, entry);
   }
-  entry = cache->get_feeders(balance_.get_members(), {extent}, [&] {
-    collect_zone_entries(table, events, extent, entry);
-    return entry;
-  });
+  cache->assign_feeders(balance_.get_members(), {extent}, entry,
+                        [&] { collect_zone_entries(table, events, extent, entry); });
 }
 
 void TargetSelector::collect_zone_entries(const ArmingTable& table,

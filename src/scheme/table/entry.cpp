@@ -31,13 +31,13 @@ class ActiveSet {
         relieved_(contingencies.first(std::min(relieved_count, contingencies.size()))),
         is_test_(is_test),
         other_supply_(static_cast<std::int64_t>(other_supply)) {
-    for (const ContingencyId member : relieved_) {
-      member_filter_.set(member % member_filter_.size());
-    }
     has_units_ = !common.units.empty() && std::ranges::any_of(relieved_, [&](ContingencyId id) {
       return is_active(id) && !(common.contingencies[id].units.empty() &&
                                 common.contingencies[id].pair_units.empty());
     });
+    for (const ContingencyId member : relieved_) {
+      add_to_filter(member);
+    }
     find_alternative_lines();
     if (relieved_.size() < contingencies.size()) {
       other_supply_ += count_later_supply(contingencies);
@@ -53,7 +53,7 @@ class ActiveSet {
     for (const ContingencyId id : contingencies.subspan(relieved_count)) {
       if (is_on_other_island(common, id)) {
         members.later_ = contingencies.subspan(relieved_count);
-        members.member_filter_.set(id % members.member_filter_.size());
+        members.add_to_filter(id);
       }
     }
     return members;
@@ -380,8 +380,20 @@ class ActiveSet {
     }
   }
 
+  void add_to_filter(ContingencyId id) {
+    if (is_active(id)) {
+      member_filter_.set(id % member_filter_.size());
+      is_filter_exact_ &= id < member_filter_.size();
+    }
+  }
+
   bool is_member(ContingencyId id) const {
-    return member_filter_[id % member_filter_.size()] && is_active(id) &&
+    return member_filter_[id % member_filter_.size()] &&
+           (is_filter_exact_ ? id < member_filter_.size() : search_members(id));
+  }
+
+  bool search_members(ContingencyId id) const {
+    return is_active(id) &&
            (std::ranges::find(relieved_, id) != relieved_.end() ||
             (std::ranges::find(later_, id) != later_.end() && is_on_other_island(common_, id)));
   }
@@ -407,6 +419,8 @@ class ActiveSet {
   std::int64_t other_supply_;
   /// By ID, modulo its size: false if no such ID is a member.
   std::bitset<1024> member_filter_;
+  /// No member's ID reaches the filter's size.
+  bool is_filter_exact_ = true;
   /// The first members that have another member behind them.
   std::array<ContingencyId, max_alternative_count> alternative_lines_{};
   std::size_t alternative_count_ = 0;

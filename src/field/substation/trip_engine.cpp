@@ -181,7 +181,13 @@ bool TripEngine::trip_event(LiveEvent& live, const EventRecord& event, bool is_d
                             TimePoint now) {
   const std::size_t command_count = context_.outputs.get_command_count();
   const WaitCause cause = std::exchange(live.wait_cause, WaitCause::later_report);
+  const TimePoint other_release_at = std::exchange(release_at_, no_deadline);
   const bool has_used_default = evaluate_event(live, event, is_degraded, now);
+  // An evaluation that has scheduled a release is repeated.
+  if (release_at_ != no_deadline && live.evaluation.stage == Evaluation::Stage::complete) {
+    live.evaluation.stage = Evaluation::Stage::none;
+  }
+  release_at_ = std::min(release_at_, other_release_at);
   if (context_.outputs.get_command_count() > command_count &&
       now - live.received_at >= TripWait::min_duration) {
     // If the event is still held for the same cause, another report has added the targets.
@@ -243,6 +249,9 @@ bool TripEngine::evaluate_event(LiveEvent& live, const EventRecord& event, bool 
   } else {
     const TimePoint cutoff = find_witness_cutoff(prefix, table->content->common, now);
     selector_.set_witness_cutoff(cutoff);
+    if (cutoff != live.evaluation.witness_cutoff) {
+      live.evaluation = {.revision = live.evaluation.revision, .witness_cutoff = cutoff};
+    }
     live.wait_cause = cutoff != no_deadline ? WaitCause::witnessed_excess : live.wait_cause;
   }
   if (is_held(prefix, now)) {
@@ -396,8 +405,9 @@ void TripEngine::command_early_targets(LiveEvent& live, const EventPrefix& prefi
   ++evaluation_count_;
   live.wait_cause = early_targets_.select_targets(context_.events, prefix, held_events,
                                                   context_.tables, selector_);
-  evaluation = {evaluation.revision, Evaluation::Stage::early_targets, held_events.size(),
-                live.wait_cause};
+  evaluation.stage = Evaluation::Stage::early_targets;
+  evaluation.held_count = held_events.size();
+  evaluation.early_cause = live.wait_cause;
   selection_.assign(early_targets_.get_feeders().begin(), early_targets_.get_feeders().end());
   unit_selection_.assign(early_targets_.get_units().begin(), early_targets_.get_units().end());
   if (!selection_.empty() || !unit_selection_.empty()) {

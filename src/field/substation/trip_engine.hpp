@@ -54,6 +54,7 @@ class TripEngine {
 
     /// EventLog::get_revision, or 0 for a test.
     std::uint64_t revision = 0;
+    TimePoint witness_cutoff = no_deadline;
     Stage stage = Stage::none;
     /// Stage::early_targets only: the length of the prefix from its first held event on.
     std::size_t held_count = 0;

@@ -1,6 +1,7 @@
 #include <cmath>
 #include <random>
 
+#include "arming/network/network_cache.hpp"
 #include "arming/optimization/table_plan.hpp"
 #include "scheme/protocol/timing.hpp"
 #include "tests/arming/arming_fixture.hpp"
@@ -91,6 +92,48 @@ class KeptPlanTest : public ArmingTest {
   int drift_count = 0;
   std::mt19937 random{1};
 };
+
+TEST_F(KeptPlanTest, NetworkCacheChangesNoTable) {
+  NetworkCache cache;
+  const auto line =
+      std::ranges::find(model.contingencies, ContingencyKind::line, &Contingency::kind);
+  const auto unit =
+      std::ranges::find(model.contingencies, ContingencyKind::generator, &Contingency::kind);
+  for (int period = 0; period < 14; ++period) {
+    if (period == 10) {
+      model.branches[line->element].reactance_pu *= 3;
+    } else if (period == 12) {
+      model.generators[unit->element].participation *= 5;
+    }
+    drift_loads();
+    if (period == 2 || period == 3 || period == 7) {
+      snapshot.branches[line->element] = {.is_closed = false};
+    } else if (period == 5) {
+      snapshot.generators[unit->element] = {.is_closed = false};
+    }
+    const ComputeOptions options{.kept_plan = plan ? &*plan : nullptr};
+    snapshot.time += timing::table_period;
+    const ComputedTable expected = compute(options);
+    snapshot.time -= timing::table_period;
+    EXPECT_TRUE(compute_next({.network_cache = &cache}) == expected) << "period " << period;
+  }
+}
+
+TEST_F(KeptPlanTest, NetworkCacheKeepsTheTwoLatestTopologies) {
+  NetworkCache cache;
+  const auto get_analysis = [&](std::size_t open_branch) {
+    Topology topology(model);
+    topology.branches[open_branch] = false;
+    return cache.get_analysis(model, topology, true);
+  };
+  const auto first = get_analysis(0);
+  const auto second = get_analysis(1);
+  EXPECT_NE(first, second);
+  EXPECT_EQ(get_analysis(0), first);
+  get_analysis(2);
+  EXPECT_EQ(get_analysis(0), first);
+  EXPECT_NE(get_analysis(1), second);
+}
 
 TEST_F(KeptPlanTest, EntriesFollowTheDriftWithFewChangesAndLittleExtraLoad) {
   ComputedTable kept = compute_next();

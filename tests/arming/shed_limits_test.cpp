@@ -123,7 +123,7 @@ TEST_F(ShedLimitsTest, LoadCutsAreThoseThatAPowerFlowOfEachSetFinds) {
   const FlowSolution solution =
       intact.solve(get_nominal_loads(model), get_nominal_setpoints(model));
   std::map<ContingencySet, double> imports_mw;
-  for (const LoadCut& cut : list_load_cuts(model, intact, solution)) {
+  for (const LoadCut& cut : list_load_cuts(model, list_cuts(model, intact), solution)) {
     imports_mw[cut.lines] = cut.import_mw;
   }
   std::size_t cut_count = 0;

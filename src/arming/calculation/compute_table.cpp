@@ -4,6 +4,8 @@
 #include "arming/calculation/island_entries.hpp"
 #include "arming/calculation/named_groups.hpp"
 #include "arming/estimation/import_dispatch.hpp"
+#include "arming/network/network_analysis.hpp"
+#include "arming/network/network_cache.hpp"
 #include "arming/network/radial_losses.hpp"
 #include "arming/network/surplus_limit.hpp"
 #include "arming/optimization/default_credit.hpp"
@@ -78,6 +80,14 @@ void store_advice(const TableDetails& details, TablePlan& plan) {
   }
 }
 
+std::shared_ptr<const NetworkAnalysis> get_network_analysis(const GridModel& model,
+                                                            const Topology& topology,
+                                                            const ComputeOptions& options) {
+  return options.network_cache != nullptr
+             ? options.network_cache->get_analysis(model, topology, options.uses_level_1_rule())
+             : std::make_shared<NetworkAnalysis>(model, topology, options.uses_level_1_rule());
+}
+
 /// One run of the calculation, or of the search for units.
 class TableCalculation {
  public:
@@ -88,10 +98,10 @@ class TableCalculation {
         settings_(settings),
         options_(options),
         point_(make_operating_point(model, snapshot)),
-        power_flow_(model, point_.topology),
+        network_(get_network_analysis(model, point_.topology, options)),
+        power_flow_(network_->get_power_flow()),
         solution_(power_flow_.solve(point_.feeder_mw, point_.generator_mw)),
-        radial_lines_(options.uses_level_1_rule() ? RadialLines(model, point_.topology.branches)
-                                                  : RadialLines()),
+        radial_lines_(network_->get_radial_lines()),
         separated_(model, snapshot),
         candidates_(list_candidates()),
         balance_(model_, point_, snapshot_, solution_, settings_, radial_lines_, separated_,
@@ -126,11 +136,11 @@ class TableCalculation {
 
   ComputedTable compute() {
     mark_phase_end("setup");
-    const ShedOrder order = build_outages_and_order();
+    const ShedOrder& order = order_ = build_outages_and_order();
     for (const ContingencyId line : radial_lines_.get_lines()) {
       balance_.skip_separated_load(line, std::span(order.feeders).first(order.available_count));
     }
-    DraftTable draft(*outages_, order, make_common_section(order));
+    DraftTable& draft = draft_.emplace(*outages_, order, make_common_section(order));
     ComputedTable computed;
     TableDetails& details = computed.details;
     describe_state(details);
@@ -277,7 +287,7 @@ class TableCalculation {
 
   ShedLimits make_limits() const {
     return make_shed_limits(model_, snapshot_, settings_, balance_,
-                            list_load_cuts(model_, power_flow_, solution_));
+                            list_load_cuts(model_, network_->get_cuts(), solution_));
   }
 
   /// The branches' limits decide which feeders a capped zone arms, and the armed feeders decide
@@ -314,7 +324,8 @@ class TableCalculation {
             .radial_lines = radial_lines_,
             .unit_trips = limits_.unit_trips,
             .max_surplus_mw = limits_.surplus_mw,
-            .unrelieved_branches = unrelieved_branches};
+            .unrelieved_branches = unrelieved_branches,
+            .network = network_.get()};
   }
 
   /// A capped zone keeps its feeders from table to table, unless a single needs others.
@@ -508,9 +519,10 @@ class TableCalculation {
   const Settings& settings_;
   const ComputeOptions& options_;
   OperatingPoint point_;
-  PowerFlow power_flow_;
+  std::shared_ptr<const NetworkAnalysis> network_;
+  const PowerFlow& power_flow_;
   FlowSolution solution_;
-  RadialLines radial_lines_;
+  const RadialLines& radial_lines_;
   SeparatedElements separated_;
   std::vector<FeederUse> uses_;
   UnitCandidates candidates_;
@@ -520,13 +532,20 @@ class TableCalculation {
   ShedLimits limits_;
   double safe_surplus_mw_ = 0;
   std::optional<OutageModel> outages_;
+  ShedOrder order_;
+  std::optional<DraftTable> draft_;
 };
 
 }  // namespace
 
 ComputedTable compute_table(const GridModel& model, const GridSnapshot& snapshot,
                             const Settings& settings, const ComputeOptions& options) {
-  return TableCalculation(model, snapshot, settings, options, false).compute();
+  const auto calculation =
+      std::make_shared<TableCalculation>(model, snapshot, settings, options, false);
+  if (options.working_memory != nullptr) {
+    *options.working_memory = calculation;
+  }
+  return calculation->compute();
 }
 
 std::shared_ptr<const TriplePlan> search_triple_plan(const GridModel& model,

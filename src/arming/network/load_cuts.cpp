@@ -14,7 +14,7 @@ namespace {
 
 class SpanningTree {
  public:
-  SpanningTree(const GridModel& model, const PowerFlow& power_flow, const FlowSolution& solution)
+  SpanningTree(const GridModel& model, const PowerFlow& power_flow)
       : nodes_(model.buses.size()),
         labels_(model.branches.size()),
         lower_buses_(model.branches.size()) {
@@ -24,8 +24,6 @@ class SpanningTree {
           power_flow.get_island(branch.from_bus) == 0) {
         nodes_[branch.from_bus].edges.emplace_back(index, branch.to_bus);
         nodes_[branch.to_bus].edges.emplace_back(index, branch.from_bus);
-        nodes_[branch.from_bus].import_mw -= solution.branch_flow_mw[index];
-        nodes_[branch.to_bus].import_mw += solution.branch_flow_mw[index];
         root_ = branch.from_bus;
       }
     }
@@ -47,14 +45,10 @@ class SpanningTree {
     std::size_t bus_count = 0;
     for (const BusIndex bus : buses_ | std::views::drop(1)) {
       cut.is_inside[bus] = cut.is_inside[bus] != cut.is_inside[nodes_[bus].parent];
-      if (cut.is_inside[bus]) {
-        ++bus_count;
-        cut.import_mw += nodes_[bus].import_mw;
-      }
+      bus_count += cut.is_inside[bus] ? 1 : 0;
     }
     if (2 * bus_count > buses_.size()) {
       cut.is_inside.flip();
-      cut.import_mw = -cut.import_mw;
     }
     return cut;
   }
@@ -65,7 +59,6 @@ class SpanningTree {
     std::vector<std::pair<std::uint32_t, BusIndex>> edges;
     BusIndex parent = 0;
     std::uint32_t parent_branch = 0;
-    double import_mw = 0;
   };
 
   void grow_tree() {
@@ -109,14 +102,11 @@ class SpanningTree {
 
 }  // namespace
 
-std::vector<LoadCut> list_load_cuts(const GridModel& model, const PowerFlow& power_flow,
-                                    const FlowSolution& solution) {
-  const SpanningTree tree(model, power_flow, solution);
+std::vector<LoadCut> list_cuts(const GridModel& model, const PowerFlow& power_flow) {
+  const SpanningTree tree(model, power_flow);
   std::vector<LoadCut> cuts;
   const auto add_cut = [&](const ContingencySet& lines) {
-    if (LoadCut cut = tree.describe_cut(model, lines); cut.import_mw > 0) {
-      cuts.push_back(std::move(cut));
-    }
+    cuts.push_back(tree.describe_cut(model, lines));
   };
   // The earlier lines that are no cut by themselves.
   std::unordered_multimap<std::uint64_t, ContingencyId> lines;
@@ -145,6 +135,23 @@ std::vector<LoadCut> list_load_cuts(const GridModel& model, const PowerFlow& pow
     lines.emplace(*label, id);
   }
   return cuts;
+}
+
+std::vector<LoadCut> list_load_cuts(const GridModel& model, std::span<const LoadCut> cuts,
+                                    const FlowSolution& solution) {
+  std::vector<LoadCut> load_cuts;
+  for (const LoadCut& cut : cuts) {
+    double import_mw = 0;
+    for (const ContingencyId id : cut.lines) {
+      const std::uint32_t branch = model.contingencies[id].element;
+      import_mw +=
+          (cut.is_inside[model.branches[branch].to_bus] ? 1 : -1) * solution.branch_flow_mw[branch];
+    }
+    if (import_mw > 0) {
+      load_cuts.push_back({cut.lines, import_mw, cut.is_inside});
+    }
+  }
+  return load_cuts;
 }
 
 }  // namespace ras

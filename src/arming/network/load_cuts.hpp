@@ -14,8 +14,10 @@ struct LoadCut {
   std::vector<bool> is_inside;
 };
 
-/// Every such cut of up to three lines of the main island.
-std::vector<LoadCut> list_load_cuts(const GridModel& model, const PowerFlow& power_flow,
+/// Every cut of up to three lines of the main island, with no import_mw.
+std::vector<LoadCut> list_cuts(const GridModel& model, const PowerFlow& power_flow);
+/// Those of the cuts whose area imports.
+std::vector<LoadCut> list_load_cuts(const GridModel& model, std::span<const LoadCut> cuts,
                                     const FlowSolution& solution);
 
 }  // namespace ras

@@ -2,15 +2,15 @@
 
 #include <cmath>
 
+#include "arming/network/network_analysis.hpp"
 #include "arming/network/radial_losses.hpp"
 #include "base/parallel_for.hpp"
+#include "base/sort_unique.hpp"
+#include "base/vectorized.hpp"
 
 namespace ras {
 namespace {
 
-/// An element that takes this close to all of its own transfer has no parallel path. A series
-/// capacitor can take more than all.
-constexpr double bridge_tolerance = 1e-6;
 /// Every entry sheds for a branch that drift alone can take to its rating, if the feeders that
 /// relieve it by min_base_relief of their load have base_relief_reserve times the relief that this
 /// takes. Otherwise the branch is a base overload.
@@ -29,6 +29,7 @@ constexpr float min_gap = 0.004F;
 constexpr float max_gap = 0.01F;
 /// They change the margin as well, so the gap is at least this share of it.
 constexpr float min_gap_margin_share = 0.15F;
+constexpr std::size_t gap_chunk_size = 1024;
 constexpr std::array row_order_loadings = {0.85, 0.7, 0.5};
 
 Eigen::ArrayXf list_zone_drifts(const GridModel& model, const Settings& settings,
@@ -58,27 +59,31 @@ std::vector<MonitoredBranch> list_monitored_branches(const GridModel& model,
                                                      const Topology& topology,
                                                      const FlowSolution& solution,
                                                      std::span<const double> limits_mw) {
-  std::vector<MonitoredBranch> monitored;
+  // The heavily loaded rows come first, so that they spoil few blocks of a BlockScreen.
+  std::array<std::vector<MonitoredBranch>, row_order_loadings.size() + 1> groups;
   for (std::uint32_t branch = 0; branch < model.branches.size(); ++branch) {
     const double rating_mw =
         limits_mw.empty() ? model.branches[branch].emergency_rating_mw : limits_mw[branch];
     if (rating_mw > 0 && topology.branches[branch]) {
-      monitored.push_back({branch, rating_mw});
+      const double loading = std::abs(solution.branch_flow_mw[branch]) / rating_mw;
+      groups
+          .at(std::ranges::count_if(row_order_loadings,
+                                    [&](double step) { return loading < step; }))
+          .push_back({branch, rating_mw});
     }
   }
-  // The heavily loaded rows come first, so that they spoil few blocks of a BlockScreen.
-  std::ranges::stable_sort(monitored, {}, [&](const MonitoredBranch& item) {
-    const double loading = std::abs(solution.branch_flow_mw[item.branch]) / item.limit_mw;
-    return std::ranges::count_if(row_order_loadings, [&](double step) { return loading < step; });
-  });
+  std::vector<MonitoredBranch> monitored;
+  std::ranges::for_each(groups, [&](const auto& group) { append(monitored, group); });
   return monitored;
 }
 
 ShedSensitivities make_sensitivities(const GridModel& model, const PowerFlow& power_flow,
-                                     const std::vector<MonitoredBranch>& monitored) {
+                                     const std::vector<MonitoredBranch>& monitored,
+                                     const NetworkAnalysis* network) {
   std::vector<std::uint32_t> branches;
   std::ranges::transform(monitored, std::back_inserter(branches), &MonitoredBranch::branch);
-  ShedSensitivities sensitivities(model, power_flow, branches);
+  ShedSensitivities sensitivities(model, power_flow, branches,
+                                  network != nullptr ? network->get_sensitivities() : nullptr);
   for (std::uint32_t row = 0; row < monitored.size(); ++row) {
     sensitivities.scale_row(row, 1 / monitored[row].limit_mw);
   }
@@ -98,23 +103,6 @@ FlowVector make_flow_vector(const GridModel& model, const std::vector<MonitoredB
   return flows;
 }
 
-/// The injections that cancel 1 MW through the contingency's element.
-std::vector<BusInjection> list_transfer_injections(const GridModel& model,
-                                                   const RadialLines& radial_lines,
-                                                   ContingencyId id) {
-  const Contingency& contingency = model.contingencies[id];
-  if (contingency.kind != ContingencyKind::line) {
-    return {{model.generators[contingency.element].bus, -1}};
-  }
-  const Branch& branch = model.branches[contingency.element];
-  const BusInjection from_end{branch.from_bus, 1};
-  const BusInjection to_end{branch.to_bus, -1};
-  if (radial_lines.is_radial(id)) {
-    return {radial_lines.get_direction(id) > 0 ? to_end : from_end};
-  }
-  return {from_end, to_end};
-}
-
 }  // namespace
 
 OutageModel::OutageModel(const GridModel& model, const PowerFlow& power_flow,
@@ -122,7 +110,7 @@ OutageModel::OutageModel(const GridModel& model, const PowerFlow& power_flow,
                          const Settings& settings, const OutageOptions& options)
     : monitored_(list_monitored_branches(model, power_flow.get_topology(), solution,
                                          options.branch_limits_mw)),
-      sensitivities_(make_sensitivities(model, power_flow, monitored_)),
+      sensitivities_(make_sensitivities(model, power_flow, monitored_, options.network)),
       exposure_(model, sensitivities_, point,
                 list_zone_drifts(model, settings, options.measured_drifts), options.thread_count),
       unit_trips_(options.unit_trips),
@@ -134,7 +122,7 @@ OutageModel::OutageModel(const GridModel& model, const PowerFlow& power_flow,
   intact_flows_ = make_flow_vector(model, monitored_, solution);
   find_own_rows(model, options.radial_lines);
   compute_columns(model, power_flow, options);
-  set_limits(list_sheddable_loads(model, point, settings), options.unrelieved_branches);
+  set_limits(list_sheddable_loads(model, point, settings), options);
   capacity_effect_ = {model,
                       power_flow,
                       sensitivities_,
@@ -207,29 +195,35 @@ void OutageModel::compute_columns(const GridModel& model, const PowerFlow& power
   outage_columns_.resize(sensitivities_.get_row_count(), std::ssize(model.contingencies));
   splits_grid_.resize(model.contingencies.size());
   run_parallel_for(model.contingencies.size(), options.thread_count, [&](ContingencyId id) {
-    const Contingency& contingency = model.contingencies[id];
-    Eigen::VectorXd transfer = Eigen::VectorXd::Zero(outage_columns_.rows());
-    if (power_flow.get_topology().is_in_service(contingency)) {
-      transfer =
-          sensitivities_.solve_effect(list_transfer_injections(model, options.radial_lines, id));
+    if (options.network != nullptr && options.network->get_sensitivities() != nullptr) {
+      const OutageColumn& column = options.network->get_outage_column(id);
+      splits_grid_[id] = column.splits_grid ? 1 : 0;
+      outage_columns_.col(id).setZero();
+      sensitivities_.add_source_vector(column.effects.data(), outage_columns_.col(id).data());
+    } else {
+      const OutageColumn column = compute_outage_column(model, power_flow.get_topology(),
+                                                        options.radial_lines, sensitivities_, id);
+      splits_grid_[id] = column.splits_grid ? 1 : 0;
+      outage_columns_.col(id) = column.effects;
     }
-    const double self_coupling = transfer[get_element_row(id)];
-    splits_grid_[id] = std::abs(1 - self_coupling) < bridge_tolerance ? 1 : 0;
-    const double scale = splits_grid_[id] != 0 ? 0 : 1 / (1 - self_coupling);
-    outage_columns_.col(id) = (scale * transfer).cast<float>();
   });
 }
 
-Eigen::ArrayXf OutageModel::compute_gaps() const {
+Eigen::ArrayXf OutageModel::compute_gaps(std::size_t thread_count) const {
   Eigen::ArrayXf counts = Eigen::ArrayXf::Zero(std::ssize(monitored_));
-  for (ContingencyId id = 0; id < outage_columns_.cols(); ++id) {
-    const float power_mw = intact_flows_[get_element_row(id)];
-    const float* const column = outage_columns_.col(id).data();
+  run_parallel_chunks(
+      monitored_.size(), gap_chunk_size, thread_count, [&](std::size_t begin, std::size_t size) {
+        for (ContingencyId id = 0; id < outage_columns_.cols(); ++id) {
+          run_vectorized([size, power_mw = intact_flows_[get_element_row(id)],
+                          column = outage_columns_.col(id).data() + begin,
+                          count = counts.data() + begin] {
 #pragma omp simd
-    for (Eigen::Index row = 0; row < counts.size(); ++row) {
-      counts[row] += std::abs(power_mw * column[row]) > min_flow_change ? 1.0F : 0.0F;
-    }
-  }
+            for (std::size_t row = 0; row < size; ++row) {
+              count[row] += std::abs(power_mw * column[row]) > min_flow_change ? 1.0F : 0.0F;
+            }
+          });
+        }
+      });
   return (gap_per_contingency * counts)
       .max(min_gap)
       .min(max_gap)
@@ -252,8 +246,8 @@ float OutageModel::compute_max_relief(std::uint32_t row,
 
 /// Until here each monitored row is a fraction of the rating.
 void OutageModel::set_limits(std::span<const BusInjection> sheddable_loads,
-                             std::span<const std::uint32_t> unrelieved_branches) {
-  const Eigen::ArrayXf gaps = compute_gaps();
+                             const OutageOptions& options) {
+  const Eigen::ArrayXf gaps = compute_gaps(options.thread_count);
   for (std::uint32_t row = 0; row < monitored_.size(); ++row) {
     const float flow = std::abs(intact_flows_[row]);
     const float worst = flow + get_base_margin(row);
@@ -262,7 +256,7 @@ void OutageModel::set_limits(std::span<const BusInjection> sheddable_loads,
     if (worst + 2 * base_flow_clearance <= 1) {
       target = std::max(target, worst + base_flow_clearance);
     } else if (flow + 2 * base_flow_clearance > 1 ||
-               std::ranges::binary_search(unrelieved_branches, monitored_[row].branch) ||
+               std::ranges::binary_search(options.unrelieved_branches, monitored_[row].branch) ||
                compute_max_relief(row, sheddable_loads) < base_relief_reserve * (worst - target)) {
       // A branch that is within its rating gives up its margin, and as little else as it can.
       const float room = 2 * base_flow_clearance + (flow > 1 ? min_margin_ : 0);

@@ -20,6 +20,8 @@
 
 namespace ras {
 
+class NetworkAnalysis;
+
 /// A target is at least this fraction of the limit above the present flow plus its margin, and the
 /// limit as far again, so that an unrelated contingency does not shed for the branch.
 inline constexpr float base_flow_clearance = 0.005F;
@@ -63,6 +65,8 @@ struct OutageOptions {
   /// In ascending order: the branches that no base shed keeps within their limit. Each is a base
   /// overload if drift can take it to its rating.
   std::span<const std::uint32_t> unrelieved_branches;
+  /// Null, or of the power flow's topology and of radial_lines. It must outlive the model.
+  const NetworkAnalysis* network = nullptr;
 };
 
 class OutageModel {
@@ -151,10 +155,9 @@ class OutageModel {
   void find_own_rows(const GridModel& model, const RadialLines& radial_lines);
   void compute_columns(const GridModel& model, const PowerFlow& power_flow,
                        const OutageOptions& options);
-  Eigen::ArrayXf compute_gaps() const;
+  Eigen::ArrayXf compute_gaps(std::size_t thread_count) const;
   float compute_max_relief(std::uint32_t row, std::span<const BusInjection> sheddable_loads) const;
-  void set_limits(std::span<const BusInjection> sheddable_loads,
-                  std::span<const std::uint32_t> unrelieved_branches);
+  void set_limits(std::span<const BusInjection> sheddable_loads, const OutageOptions& options);
   void raise_limit(std::uint32_t row, float limit);
 
   std::vector<MonitoredBranch> monitored_;

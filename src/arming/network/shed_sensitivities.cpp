@@ -28,9 +28,13 @@ void add_scaled_vectors(std::span<const ScaledVector> vectors, FlowVector& sum) 
 }
 
 ShedSensitivities::ShedSensitivities(const GridModel& model, const PowerFlow& power_flow,
-                                     std::span<const std::uint32_t> branches)
+                                     std::span<const std::uint32_t> branches,
+                                     const ShedSensitivities* source)
     : power_flow_(power_flow),
       bus_count_(model.buses.size()),
+      source_(source),
+      source_rows_(branches.begin(), branches.end()),
+      scales_(branches.size() + model.contingencies.size(), 1),
       cached_rows_(branches.size() + model.contingencies.size()),
       cached_columns_(bus_count_) {
   const NetworkFactors& factors = power_flow.get_factors();
@@ -49,6 +53,7 @@ ShedSensitivities::ShedSensitivities(const GridModel& model, const PowerFlow& po
   };
   std::ranges::for_each(branches, add_branch);
   for (const Contingency& contingency : model.contingencies) {
+    source_rows_.push_back(model.branches.size() + rows_.size() - branches.size());
     if (contingency.kind == ContingencyKind::line) {
       add_branch(contingency.element);
     } else {
@@ -62,6 +67,16 @@ ShedSensitivities::ShedSensitivities(const GridModel& model, const PowerFlow& po
 void ShedSensitivities::scale_row(std::uint32_t row, double factor) {
   rows_[row].weight *= factor;
   rows_[row].response *= factor;
+  scales_[row] = float(scales_[row] * factor);
+}
+
+void ShedSensitivities::add_source_vector(const float* source_values, float* values) const {
+  run_vectorized([=, rows = source_rows_.data(), scales = scales_.data(), count = scales_.size()] {
+#pragma omp simd
+    for (std::size_t row = 0; row < count; ++row) {
+      values[row] += scales[row] * source_values[rows[row]];
+    }
+  });
 }
 
 template <typename Scalar>
@@ -82,9 +97,17 @@ void ShedSensitivities::add_solved_effect(std::span<const BusInjection> injectio
 
 void ShedSensitivities::add_effect(std::span<const BusInjection> injections,
                                    FlowVector& effect) const {
-  if (!injections.empty()) {
-    add_solved_effect(injections, effect.data());
+  if (injections.empty()) {
+    return;
   }
+  const auto columns = source_ != nullptr ? source_->list_columns(injections) : std::nullopt;
+  if (!columns) {
+    return add_solved_effect(injections, effect.data());
+  }
+  thread_local FlowVector source_effect;
+  source_effect.setZero(source_->get_row_count());
+  add_scaled_vectors(*columns, source_effect);
+  add_source_vector(source_effect.data(), effect.data());
 }
 
 Eigen::VectorXd ShedSensitivities::solve_effect(std::span<const BusInjection> injections) const {
@@ -96,14 +119,18 @@ Eigen::VectorXd ShedSensitivities::solve_effect(std::span<const BusInjection> in
 const Eigen::ArrayXf& ShedSensitivities::get_column(BusIndex bus) const {
   return cached_columns_[bus].get_or_compute([&] {
     Eigen::ArrayXf column = Eigen::ArrayXf::Zero(get_row_count());
-    add_solved_effect(std::array{BusInjection{bus, 1}}, column.data());
+    if (source_ != nullptr) {
+      add_source_vector(source_->get_column(bus).data(), column.data());
+    } else {
+      add_solved_effect(std::array{BusInjection{bus, 1}}, column.data());
+    }
     return column;
   });
 }
 
 /// The choice does not depend on what is cached, so neither does the rounding.
-void ShedSensitivities::add_recurring_effect(std::span<const BusInjection> injections,
-                                             FlowVector& effect) const {
+std::optional<std::vector<ScaledVector>> ShedSensitivities::list_columns(
+    std::span<const BusInjection> injections) const {
   std::vector<BusInjection> merged;
   for (const BusInjection& injection : injections) {
     if (!merged.empty() && merged.back().bus == injection.bus) {
@@ -111,8 +138,7 @@ void ShedSensitivities::add_recurring_effect(std::span<const BusInjection> injec
     } else if (merged.size() < max_column_count) {
       merged.push_back(injection);
     } else {
-      add_solved_effect(injections, effect.data());
-      return;
+      return std::nullopt;
     }
   }
   std::vector<ScaledVector> columns;
@@ -120,7 +146,16 @@ void ShedSensitivities::add_recurring_effect(std::span<const BusInjection> injec
   for (const auto [bus, power_mw] : merged) {
     columns.push_back({static_cast<float>(power_mw), get_column(bus).data()});
   }
-  add_scaled_vectors(columns, effect);
+  return columns;
+}
+
+void ShedSensitivities::add_recurring_effect(std::span<const BusInjection> injections,
+                                             FlowVector& effect) const {
+  if (const auto columns = list_columns(injections)) {
+    add_scaled_vectors(*columns, effect);
+  } else {
+    add_solved_effect(injections, effect.data());
+  }
 }
 
 /// An injection at the grounded bus raises every angle of its island by the same amount.
@@ -133,13 +168,16 @@ std::vector<BusInjection> ShedSensitivities::list_adjoint_injections(std::uint32
 }
 
 const Eigen::ArrayXf& ShedSensitivities::get_row(std::uint32_t row) const {
-  return cached_rows_[row].get_or_compute([&] {
+  return cached_rows_[row].get_or_compute([&]() -> Eigen::ArrayXf {
+    if (source_ != nullptr) {
+      return scales_[row] * source_->get_row(source_rows_[row]);
+    }
     std::vector<double> angles(bus_count_);
     for (const auto [bus, power_mw] : list_adjoint_injections(row, 1)) {
       angles[bus] += power_mw;
     }
     power_flow_.get_factors().solve_angles(angles);
-    return Eigen::ArrayXd::Map(angles.data(), std::ssize(angles)).cast<float>().eval();
+    return Eigen::ArrayXd::Map(angles.data(), std::ssize(angles)).cast<float>();
   });
 }
 

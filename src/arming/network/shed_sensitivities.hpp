@@ -28,9 +28,11 @@ void add_scaled_vectors(std::span<const ScaledVector> vectors, FlowVector& sum);
 class ShedSensitivities {
  public:
   /// The rows are the branches and then the element of each contingency, in MW until scale_row.
-  /// power_flow must outlive this.
+  /// source is null, or has every branch in MW. Rows and columns are then taken from it, and not
+  /// solved. It and power_flow must outlive this.
   ShedSensitivities(const GridModel& model, const PowerFlow& power_flow,
-                    std::span<const std::uint32_t> branches);
+                    std::span<const std::uint32_t> branches,
+                    const ShedSensitivities* source = nullptr);
 
   Eigen::Index get_row_count() const { return std::ssize(rows_); }
   std::size_t get_bus_count() const { return bus_count_; }
@@ -47,6 +49,8 @@ class ShedSensitivities {
   const Eigen::ArrayXf& get_row(std::uint32_t row) const;
   /// By row: the effect of 1 MW at the bus. Computed on first use.
   const Eigen::ArrayXf& get_column(BusIndex bus) const;
+  /// Adds a vector in the rows of the source to one in these rows.
+  void add_source_vector(const float* source_values, float* values) const;
   /// Up to row_block_size rows, each times factor. The rest of the block is 0.
   void compute_block(std::span<const std::uint32_t> rows, double factor, RowBlock& block) const;
 
@@ -61,6 +65,9 @@ class ShedSensitivities {
     double response = 0;
   };
 
+  /// nullopt if a solve is faster.
+  std::optional<std::vector<ScaledVector>> list_columns(
+      std::span<const BusInjection> injections) const;
   template <typename Scalar>
   void add_solved_effect(std::span<const BusInjection> injections, Scalar* effect) const;
   /// The matrix is symmetric, so the angles after these injections are the row times factor.
@@ -69,6 +76,10 @@ class ShedSensitivities {
   const PowerFlow& power_flow_;
   std::size_t bus_count_;
   std::vector<Row> rows_;
+  const ShedSensitivities* source_;
+  /// By row: its index in the source, and the factor from there.
+  std::vector<std::uint32_t> source_rows_;
+  std::vector<float> scales_;
   std::vector<LazyValue<Eigen::ArrayXf>> cached_rows_;
   std::vector<LazyValue<Eigen::ArrayXf>> cached_columns_;
 };

@@ -25,7 +25,9 @@ UnitEffects::UnitEffects(const UnitTrips& trips, const PowerFlow& power_flow,
   run_parallel_for(units_.size(), thread_count, [&](std::uint32_t index) {
     const AvailableUnit& available = trips.get_units()[index];
     auto column = columns_.col(index);
-    column = sensitivities.solve_effect(std::array{BusInjection{available.bus, -1}}).cast<float>();
+    FlowVector effect = FlowVector::Zero(columns_.rows());
+    sensitivities.add_effect(std::array{BusInjection{available.bus, -1}}, effect);
+    column = effect;
     if (available.contingency) {
       column[first_element_row + *available.contingency] -= 1;
     }

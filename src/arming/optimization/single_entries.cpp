@@ -153,11 +153,9 @@ void plan_shed(const OutageModel& outages, const ShedOrder& order, ContingencyId
 std::vector<Rank> select_base_feeders(const OutageModel& outages, const ShedOrder& order,
                                       const Outage& outage, const ShedPlan& base_plan) {
   std::vector<Rank> ranks;
-  for (std::uint32_t row = 0; row < outages.get_monitored_count() && !base_plan.ranks.empty();
-       ++row) {
-    const MonitoredBranch& monitored = outages.get_monitored({row});
-    if (!std::ranges::binary_search(base_plan.binding_branches, monitored.branch) ||
-        outage.opens_row(row)) {
+  for (const std::uint32_t branch : base_plan.binding_branches) {
+    const std::uint32_t row = *outages.find_row(branch);
+    if (outage.opens_row(row)) {
       continue;
     }
     const auto sensitivity =
@@ -194,17 +192,21 @@ void prefer_checked_entry(const OutageModel& outages, const ShedOrder& order,
     return;
   }
   Shed shed(outages, order);
-  shed.add_feeders(outages, order, *goal.checked_ranks);
-  shed.add_feeders(outages, order, goal.credited_ranks);
+  std::vector<BusInjection> injections = shed.add_members(order, *goal.checked_ranks);
+  append(injections, shed.add_members(order, goal.credited_ranks));
   const double load_mw = order.compute_load_mw(shed.members);
   const double planned_mw = order.compute_load_mw(entry.shed.members);
   const double relief_mw = std::max(0.0, entry.relief_mw + load_mw - planned_mw);
+  if (load_mw < goal.deficit_mw || relief_mw > goal.max_relief_mw ||
+      load_mw >
+          std::min(goal.max_shed_mw, max_checked_ratio * planned_mw + order.max_overshoot_mw)) {
+    return;
+  }
+  outages.get_sensitivities().add_effect(injections, shed.effect);
   OverloadSearch search(outages, order);
-  if (load_mw >= goal.deficit_mw && relief_mw <= goal.max_relief_mw &&
-      load_mw <=
-          std::min(goal.max_shed_mw, max_checked_ratio * planned_mw + order.max_overshoot_mw) &&
-      !search.find_overload(Outage(outages, {contingency}), shed) &&
-      !search.find_overload(Outage(outages, {contingency}, false), shed)) {
+  if (!search.find_overload(Outage(outages, {contingency}), shed) &&
+      (outages.get_gain(contingency) == 1 ||
+       !search.find_overload(Outage(outages, {contingency}, false), shed))) {
     std::vector<Rank> ranks = *goal.checked_ranks;
     std::erase_if(ranks, [&](Rank rank) {
       return entry.shed.members.contains(rank) &&

@@ -39,6 +39,21 @@ ZoneParts split_by_zone(const ShedOrder& order, const DraftConstraint& draft) {
   return parts;
 }
 
+/// The order does not depend on the first use of a list, so consecutive tables differ less.
+std::vector<const DraftConstraint*> sort_constraints(const DraftTable& draft) {
+  std::vector<const DraftConstraint*> constraints;
+  for (const DraftConstraint& constraint : draft.get_constraints()) {
+    if (!constraint.terms.empty()) {
+      constraints.push_back(&constraint);
+    }
+  }
+  // Only explicit entries have the same key.
+  std::ranges::stable_sort(constraints, {}, [](const DraftConstraint* constraint) {
+    return std::tie(constraint->key, constraint->terms.front().term.contingencies);
+  });
+  return constraints;
+}
+
 }  // namespace
 
 void export_table(const DraftTable& draft, std::size_t thread_count, ComputedTable& computed) {
@@ -52,14 +67,14 @@ void export_table(const DraftTable& draft, std::size_t thread_count, ComputedTab
         {feeder.feeder, order.thresholds[rank]});
   }
   const std::vector<SingleEntry>& singles = draft.get_singles();
-  const std::vector<DraftConstraint>& drafts = draft.get_constraints();
+  const std::vector<const DraftConstraint*> drafts = sort_constraints(draft);
   std::vector<ZoneParts> parts(singles.size() + drafts.size());
   run_parallel_for(parts.size(), thread_count, [&](std::uint32_t index) {
     parts[index] = index < singles.size()
                        ? split_by_zone(order, make_explicit_entry(
                                                   {index}, singles[index].shed.members.list_ranks(),
                                                   singles[index].plan.binding_branches))
-                       : split_by_zone(order, drafts[index - singles.size()]);
+                       : split_by_zone(order, *drafts[index - singles.size()]);
   });
   for (std::size_t index = 0; index < parts.size(); ++index) {
     for (auto& [zone, constraint] : parts[index]) {
@@ -69,7 +84,7 @@ void export_table(const DraftTable& draft, std::size_t thread_count, ComputedTab
     if (!parts[index].empty()) {
       computed.details.constraints.push_back({index < singles.size()
                                                   ? singles[index].plan.binding_branches
-                                                  : drafts[index - singles.size()].branches});
+                                                  : drafts[index - singles.size()]->branches});
     }
   }
   run_parallel_for(computed.table.zones.size(), thread_count,

@@ -9,6 +9,7 @@
 
 namespace ras {
 
+class NetworkCache;
 struct TablePlan;
 struct TriplePlan;
 
@@ -52,6 +53,10 @@ struct ComputeOptions {
   const TriplePlan* kept_triples = nullptr;
   /// In place of those, it checks and amends the closely coupled triples.
   bool amends_coupled_triples = false;
+  /// May be null. The result does not depend on it.
+  NetworkCache* network_cache = nullptr;
+  /// If not null, receives the calculation's working memory, for the caller to free later.
+  std::shared_ptr<const void>* working_memory = nullptr;
 
   bool uses_level_1_rule() const { return format_level >= FormatLevel::level_1; }
   std::span<const double> get_ac_limits_mw() const {

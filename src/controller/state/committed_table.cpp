@@ -28,25 +28,36 @@ StoredTable assign_table_id(StoredTable stored, const TableId& id) {
   return stored;
 }
 
-StoredTable make_stored_table(const ComputedTable& computed, const TableId& id,
-                              const TableHeader& header, std::uint64_t settings_revision,
-                              std::size_t thread_count) {
-  TableImage image;
-  Bytes details;
-  bool has_valid_details = false;
-  run_concurrently(thread_count,
-                   {[&] { image = make_table_image(computed, header.format_level, thread_count); },
-                    [&] {
-                      details = encode_table_details(computed.details);
-                      has_valid_details = decode_table_details(details).has_value();
-                    }});
-  image.header = header;
-  StoredTable stored =
-      assign_table_id({std::move(image), std::move(details), settings_revision}, id);
-  if (!can_split_into_fragments(stored.image) || !has_valid_details) {
+StoredTable encode_computed_table(const ComputedTable& computed, FormatLevel level,
+                                  std::size_t thread_count) {
+  StoredTable stored;
+  run_concurrently(
+      thread_count,
+      {[&] { stored.image = make_table_image(computed, level, thread_count); },
+       [&] {
+         stored.details = encode_table_details(computed.details);
+         if (!decode_table_details(stored.details)) {
+           throw InputError("the details of the table are too large to be distributed");
+         }
+       }});
+  return stored;
+}
+
+StoredTable complete_stored_table(StoredTable stored, const TableId& id, const TableHeader& header,
+                                  std::uint64_t settings_revision) {
+  stored.image.header = header;
+  stored.settings_revision = settings_revision;
+  stored = assign_table_id(std::move(stored), id);
+  if (!can_split_into_fragments(stored.image)) {
     throw InputError("version {} is too large to be distributed", id.version);
   }
   return stored;
+}
+
+StoredTable make_stored_table(const ComputedTable& computed, const TableId& id,
+                              const TableHeader& header, std::uint64_t settings_revision) {
+  return complete_stored_table(encode_computed_table(computed, header.format_level, 1), id, header,
+                               settings_revision);
 }
 
 StoredTable make_provisioned_table(TableImage image, Bytes details) {

@@ -30,8 +30,12 @@ using TablePointer = std::shared_ptr<const StoredTable>;
 StoredTable assign_table_id(StoredTable stored, const TableId& id);
 /// id is as for assign_table_id.
 StoredTable make_stored_table(const ComputedTable& computed, const TableId& id,
-                              const TableHeader& header, std::uint64_t settings_revision,
-                              std::size_t thread_count = 1);
+                              const TableHeader& header, std::uint64_t settings_revision);
+/// The two halves of make_stored_table. The first gives only the sections and the details.
+StoredTable encode_computed_table(const ComputedTable& computed, FormatLevel level,
+                                  std::size_t thread_count);
+StoredTable complete_stored_table(StoredTable stored, const TableId& id, const TableHeader& header,
+                                  std::uint64_t settings_revision);
 
 /// Decompresses a table, which takes milliseconds at rated size. Aborts if it is malformed: it
 /// comes from the authenticated log.

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "arming/ac/ac_check.hpp"
+#include "arming/network/network_cache.hpp"
 #include "arming/optimization/table_plan.hpp"
 #include "arming/units/unit_availability.hpp"
 #include "controller/tables/table_parameters.hpp"
@@ -33,6 +34,7 @@ ComputeOptions KeptPlans::add_to(ComputeOptions options) const {
   options.kept_plan = plan.get();
   options.kept_triples = triples.get();
   options.unit_candidates = unit_candidates.get();
+  options.network_cache = network_cache.get();
   return options;
 }
 
@@ -62,6 +64,8 @@ bool PlanKeeper::Search::try_start(TimePoint now) {
   *this = {.is_running = true, .started_at = now, .is_outdated = false};
   return true;
 }
+
+PlanKeeper::PlanKeeper() : plans_{.network_cache = std::make_shared<NetworkCache>()} {}
 
 KeptPlans PlanKeeper::get_plans(TimePoint snapshot_time) const {
   KeptPlans plans = plans_;
@@ -175,7 +179,7 @@ void PlanKeeper::handle_search(ComputationResult result, TimePoint now) {
 }
 
 void PlanKeeper::discard_plans() {
-  plans_ = {};
+  plans_ = {.network_cache = plans_.network_cache};
   unit_search_.stop_source.request_stop();
   triple_search_.stop_source.request_stop();
 }

@@ -13,12 +13,12 @@ inline std::size_t get_periodic_thread_count(std::size_t thread_count) {
   return std::min<std::size_t>(4, (thread_count + 1) / 2);
 }
 
-/// What a table takes from earlier calculations. Any of it may be null. It is immutable, so any
-/// thread may read it.
+/// What a table takes from earlier calculations. Any of it may be null, and any thread may use it.
 struct KeptPlans {
   std::shared_ptr<const TablePlan> plan;
   std::shared_ptr<const TriplePlan> triples;
   std::shared_ptr<const UnitCandidates> unit_candidates;
+  std::shared_ptr<NetworkCache> network_cache;
 
   /// The result refers to the same plans.
   ComputeOptions add_to(ComputeOptions options) const;
@@ -47,6 +47,8 @@ class PlanKeeper {
     std::shared_ptr<const GridSnapshot> snapshot;
     const History& history;
   };
+
+  PlanKeeper();
 
   /// With no plan until the first table, or if the last one is older than a table's life.
   KeptPlans get_plans(TimePoint snapshot_time) const;

@@ -6,6 +6,7 @@
 #include "arming/network/radial_supplies.hpp"
 #include "arming/optimization/default_entry.hpp"
 #include "arming/optimization/table_plan.hpp"
+#include "base/parallel_for.hpp"
 #include "base/phase_marks.hpp"
 #include "scheme/protocol/table_image.hpp"
 #include "scheme/table/entry.hpp"
@@ -75,10 +76,10 @@ void complete_header(const GridModel& model, const GridSnapshot& snapshot, const
 
 ComputedTable compute_single_entries(const GridModel& model, const GridSnapshot& snapshot,
                                      const Settings& settings, const StoredTable& local_default,
-                                     const TablePointer& newest, const TablePlan* kept_plan) {
+                                     const TablePointer& newest, const KeptPlans& plans) {
   const ComputedTable credited = decode_stored_table(local_default);
   UnitCandidates candidates(model.contingencies.size());
-  if (newest && kept_plan == nullptr && !model.trippable_units.empty()) {
+  if (newest && !plans.plan && !model.trippable_units.empty()) {
     const ComputedTable computed = decode_stored_table(*newest);
     for (ContingencyId id = 0; id < candidates.size(); ++id) {
       if (UnitSet units = get_test_units(computed.table.common, id); !units.empty()) {
@@ -92,7 +93,8 @@ ComputedTable compute_single_entries(const GridModel& model, const GridSnapshot&
        .includes_combinations = false,
        .format_level = newest ? newest->image.header.format_level : newest_format_level,
        .unit_candidates = &candidates,
-       .kept_plan = kept_plan},
+       .kept_plan = plans.plan.get(),
+       .network_cache = plans.network_cache.get()},
       *inherit_stored_findings(model, newest));
 }
 
@@ -142,6 +144,7 @@ Computation TableCalculator::make_leader_table(const TableInputs& inputs, Propos
             KeptPlans plans = own_plans;
             plans.plan = plans.plan ? plans.plan : committed_plan.extract_plan();
             const auto next_plan = std::make_shared<TablePlan>();
+            std::shared_ptr<const void> working_memory;
             ComputedTable computed = compute_corrected_table(
                 model, *snapshot, keep_zone_priorities(settings->settings, order_table),
                 plans.add_to({.default_table = &credited,
@@ -150,14 +153,22 @@ Computation TableCalculator::make_leader_table(const TableInputs& inputs, Propos
                               .overdue_token = overdue_token,
                               .previous_table = kept ? &*kept : nullptr,
                               .next_plan = next_plan.get(),
-                              .max_triple_work_count = max_prompt_triple_work_count}),
+                              .max_triple_work_count = max_prompt_triple_work_count,
+                              .working_memory = &working_memory}),
                 *(ac_findings ? ac_findings : inherit_stored_findings(model, previous)));
             publish_import_limit(model, import_limit, revisions, snapshot->time, computed);
             TableHeader header = base_header;
-            complete_header(model, *snapshot, settings->settings, credited, computed, header);
-            mark_phase_end("header");
-            StoredTable stored =
-                make_stored_table(computed, id, header, settings->revision, thread_count);
+            StoredTable stored;
+            run_concurrently(thread_count, {[&] {
+                                              stored = encode_computed_table(
+                                                  computed, base_header.format_level, thread_count);
+                                            },
+                                            [&] { working_memory.reset(); },
+                                            [&] {
+                                              complete_header(model, *snapshot, settings->settings,
+                                                              credited, computed, header);
+                                            }});
+            stored = complete_stored_table(std::move(stored), id, header, settings->revision);
             mark_phase_end("encoding");
             return ComputationResult{.command = CommitTable{std::move(stored)},
                                      .details = std::move(computed.details),
@@ -177,11 +188,13 @@ std::optional<Computation> TableCalculator::make_follower_table(const TableInput
       [&model = *model_, snapshot = inputs.snapshot, settings = history.settings.back(),
        local_default = history.default_table, newest = history.find_newest_table(),
        previous = find_previous_plan(history, inputs.snapshot->time),
+       network_cache = plan_keeper_.get_plans(inputs.snapshot->time).network_cache,
        order_table = inputs.order_table](std::size_t /*thread_count*/) {
         return ComputationResult{
-            .details = compute_single_entries(model, *snapshot,
-                                              keep_zone_priorities(settings->settings, order_table),
-                                              *local_default, newest, previous.extract_plan().get())
+            .details = compute_single_entries(
+                           model, *snapshot, keep_zone_priorities(settings->settings, order_table),
+                           *local_default, newest,
+                           {.plan = previous.extract_plan(), .network_cache = network_cache})
                            .details};
       }};
 }

@@ -8,11 +8,10 @@ namespace ras {
 
 /// The part of a table that a follower's check and an operator's preview need. It takes the
 /// findings of the AC check and the units from newest, which may be null. It follows the entries of
-/// kept_plan, unless that is null.
+/// plans.
 ComputedTable compute_single_entries(const GridModel& model, const GridSnapshot& snapshot,
                                      const Settings& settings, const StoredTable& local_default,
-                                     const TablePointer& newest,
-                                     const TablePlan* kept_plan = nullptr);
+                                     const TablePointer& newest, const KeptPlans& plans = {});
 
 /// Makes the computation of each table, and the background computations whose results the later
 /// tables use: the AC check, and the searches for units, triples and the import limit.

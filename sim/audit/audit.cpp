@@ -16,6 +16,9 @@ void check_completeness(const Audit& audit) {
   for (const auto& failure : run.description.value("failures", nlohmann::json::array())) {
     audit.findings.check(rule, false, "{}", failure.get<std::string>());
   }
+  // The controllers survive an exception, but the work that it interrupted is missing.
+  audit.findings.check(rule, !run.alarms.contains("computation_failed"),
+                       "a controller raised the alarm computation_failed");
   std::set<const Loss*> solved_losses;
   for (const Outcome& outcome : run.outcomes) {
     solved_losses.insert(outcome.losses.begin(), outcome.losses.end());

@@ -132,7 +132,9 @@ void ControllerProcess::execute_output() {
                 });
   }
   for (Computation& computation : output.computations) {
-    schedule_local_input(world_.computation_time.value_or(world_.random.draw_duration(1ms, 200ms)),
+    const Duration normal_time =
+        world_.computation_time.value_or(world_.random.draw_duration(1ms, 200ms));
+    schedule_local_input(scale_computation_time(normal_time),
                          [this, run = std::move(computation.run)] {
                            controller_->handle_computation_result(
                                run(world_.computation_thread_count), read_monotonic());

@@ -22,6 +22,8 @@ enum class FaultGenerator::Kind : std::uint8_t {
   jammed_breakers,
   false_signal,
   count,
+  /// Only in the overload mix.
+  starvation,
 };
 
 enum class FaultGenerator::Scope : std::uint8_t {
@@ -34,6 +36,11 @@ enum class FaultGenerator::Scope : std::uint8_t {
   site_detectors,
   site_and_substations,
   count,
+  /// Only in the overload mix.
+  all_controllers,
+  all_detectors,
+  all_substations,
+  all_nodes,
 };
 
 /// When a fault starts and ends, relative to a loss.
@@ -99,6 +106,11 @@ std::string StepList::format_steps(Duration end) const {
 FaultGenerator::FaultGenerator(Random& random, const System& system, FaultMix mix, StepList& steps)
     : random_(random), system_(system), steps_(steps) {
   steps.add_step(0s, "snapshot_disk", R"(nodes = "all")");
+  if (mix == FaultMix::overload) {
+    patterns_.resize(random.draw_one_of({1, 1, 2, 3, 4}));
+    std::ranges::generate(patterns_, [&] { return draw_overload_pattern(); });
+    return;
+  }
   const bool is_focused = mix == FaultMix::focused;
   const double share =
       is_focused ? random.draw_one_of({0.0, 0.1}) : random.draw_one_of({0.1, 0.3, 0.3, 1.0});
@@ -121,6 +133,25 @@ FaultGenerator::Pattern FaultGenerator::draw_pattern() {
           draw_enumerator<Timing>(random_),
           random_.draw_one_of<Duration>({3ms, 100ms, 100ms, 700ms, 2500ms, 14s}),
           random_.draw_one_of<Duration>({100ms, 1s, 4s, 16s}),
+          random_.draw_one_of({0.3, 0.5, 0.8})};
+}
+
+FaultGenerator::Pattern FaultGenerator::draw_overload_pattern() {
+  using enum Scope;
+  const Kind kind = random_.draw_one_of(
+      {Kind::starvation, Kind::starvation, Kind::starvation, Kind::pause, Kind::pause, Kind::kill});
+  const Scope scope = random_.draw_chance(0.5)
+                          ? draw_enumerator<Scope>(random_)
+                          : random_.draw_one_of({all_controllers, all_controllers, all_detectors,
+                                                 all_substations, all_nodes});
+  const Duration max_duration = kind == Kind::pause
+                                    ? random_.draw_one_of<Duration>({60ms, 200ms, 600ms})
+                                    : random_.draw_one_of<Duration>({1s, 4s, 20s});
+  return {kind,
+          kind == Kind::kill ? leader : scope,
+          draw_enumerator<Timing>(random_),
+          random_.draw_one_of<Duration>({3ms, 100ms, max_duration / 2, max_duration}),
+          max_duration,
           random_.draw_one_of({0.3, 0.5, 0.8})};
 }
 
@@ -160,6 +191,14 @@ std::string FaultGenerator::draw_nodes(Scope scope, ContingencyId contingency) {
       return fmt::format(R"("detector:{}")", 2 * site + random_.draw_index(2));
     case Scope::site_detectors:
       return detectors;
+    case Scope::all_controllers:
+      return R"("controllers")";
+    case Scope::all_detectors:
+      return R"("detectors")";
+    case Scope::all_substations:
+      return R"("substations")";
+    case Scope::all_nodes:
+      return R"("all")";
     default:
       return detectors + ", " + draw_substations();
   }
@@ -252,6 +291,13 @@ void FaultGenerator::add_fault(Kind kind, Scope scope, ContingencyId contingency
     case Kind::pause:
       steps_.add_step(from, "pause", nodes);
       return steps_.add_step(to, "resume", stopped_nodes);
+    case Kind::starvation: {
+      const int max_stall_ms = random_.draw_one_of({20, 60, 200, 600});
+      return steps_.add_step(
+          from, "starve",
+          fmt::format("{}, duration_s = {:.6f}, max_stall_ms = {}, slowdown = {}", nodes,
+                      to_seconds(to - from), max_stall_ms, random_.draw_one_of({2, 10, 30, 200})));
+    }
     case Kind::power_loss:
       steps_.add_step(from, "power_loss", R"(nodes = "controllers")");
       return steps_.add_step(to, "restart", R"(nodes = "controllers")");

@@ -71,6 +71,7 @@ class FaultGenerator {
   };
 
   Pattern draw_pattern();
+  Pattern draw_overload_pattern();
   std::string draw_nodes(Scope scope, ContingencyId contingency);
   std::string draw_controllers(std::uint32_t candidate_count);
   std::string draw_substations();

@@ -186,13 +186,15 @@ int main(int argc, char** argv) {
                          : name == "units"     ? FaultMix::units
                          : name == "disturbed" ? FaultMix::disturbed
                          : name == "split"     ? FaultMix::split
+                         : name == "overload"  ? FaultMix::overload
                                                : FaultMix::broad;
          },
          "broad: many kinds of fault; focused: a few, repeated around the events; units: either, "
          "with unit trips; disturbed: none, "
          "but run-downs, returns, swings and imperfect meters; split: ten minutes of a split WAN "
-         "or without a quorum")
-      ->check(CLI::IsMember({"broad", "focused", "units", "disturbed", "split"}))
+         "or without a quorum; overload: starved and briefly paused nodes, and storms of up to 100 "
+         "losses")
+      ->check(CLI::IsMember({"broad", "focused", "units", "disturbed", "split", "overload"}))
       ->default_str("broad");
   app.add_option("scenario", options.scenario_file,
                  "Play this scenario file instead of random ones");

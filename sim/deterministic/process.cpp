@@ -76,6 +76,17 @@ void Process::apply(const action::Heal& /*heal*/) {
   is_disk_full_ = false;
 }
 
+void Process::apply(const action::Starve& starve) {
+  slowdown_ = starve.slowdown;
+  starved_until_ = world_.get_time() + starve.duration;
+}
+
+Duration Process::scale_computation_time(Duration normal_time) const {
+  const Duration starved_time = std::clamp(starved_until_ - world_.get_time(), Duration{},
+                                           duration_cast<Duration>(normal_time * slowdown_));
+  return normal_time + starved_time - duration_cast<Duration>(starved_time / slowdown_);
+}
+
 void Process::set_paused(bool is_paused) {
   if (!is_running_ || is_paused_ == is_paused) {
     return;

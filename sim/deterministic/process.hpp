@@ -35,6 +35,8 @@ class Process {
   void apply(const action::Restart& restart);
   void apply(const action::Pause& /*pause*/) { set_paused(true); }
   void apply(const action::Resume& /*resume*/) { set_paused(false); }
+  /// Only slows the computations. The player adds the stalls.
+  void apply(const action::Starve& starve);
   void apply(const action::SkewClock& skew) { wall_clock_error_ = skew.offset; }
   void apply(const action::ScaleInputs& inputs) { input_scale_ = inputs.scale; }
   void apply(const action::SlowDisk& slow_disk) { sync_time_ = slow_disk.sync_time; }
@@ -61,6 +63,8 @@ class Process {
   void run_local_input(Action input);
   /// As run_local_input after the delay, unless the process is killed first.
   void schedule_local_input(Duration delay, Action input);
+  /// How long a computation that starts now takes, if it takes normal_time on an idle host.
+  Duration scale_computation_time(Duration normal_time) const;
   /// Starts a write. apply_write changes the disk, and handle_result tells the program.
   void start_write(Action apply_write, std::function<void(bool)> handle_result);
   /// Call after each input.
@@ -92,6 +96,9 @@ class Process {
   const Duration wall_clock_bias_;
   double input_scale_ = 1;
   Duration wall_clock_error_{};
+
+  double slowdown_ = 1;
+  TimePoint starved_until_{};
 
   Duration sync_time_ = normal_sync_time;
   bool is_disk_full_ = false;

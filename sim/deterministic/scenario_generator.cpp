@@ -15,6 +15,10 @@ namespace ras::sim::deterministic {
 namespace {
 
 constexpr int group_count = 16;
+/// Of the overload mix. Its 100 losses need a grid of this size, on which a run has fewer groups.
+constexpr GridSize storm_grid_size{120, 6, 600, 120};
+constexpr std::size_t max_storm_size = 100;
+constexpr int storm_group_count = 3;
 /// In virtual time, the default table switches are at the multiples of this scenario time.
 constexpr Duration switch_period = 2s;
 /// A relay sees a new loss only once its element has carried power again.
@@ -32,10 +36,10 @@ class LossGenerator {
   }
 
   /// Returns the time at which the last group has ended.
-  Duration add_groups() {
-    for (int group = 0; group < group_count; ++group) {
+  Duration add_groups(bool has_large_storms) {
+    for (int group = 0; group < (has_large_storms ? storm_group_count : group_count); ++group) {
       add_change();
-      const std::vector<PlannedLoss> losses = draw_losses();
+      const std::vector<PlannedLoss> losses = has_large_storms ? draw_large_storm() : draw_losses();
       for (const PlannedLoss& loss : losses) {
         add_loss(loss);
       }
@@ -126,6 +130,27 @@ class LossGenerator {
     return losses;
   }
 
+  /// Half of these storms take only lines.
+  std::vector<PlannedLoss> draw_large_storm() {
+    std::vector<ContingencyId> candidates = in_service_;
+    if (random_.draw_chance(0.5)) {
+      std::erase_if(candidates, [&](ContingencyId id) {
+        return grid_.contingencies[id].kind != ContingencyKind::line;
+      });
+    }
+    const auto count = random_.draw_one_of<std::size_t>({3, 15, 30, 60, max_storm_size});
+    const auto max_gap = random_.draw_one_of<Duration>({2ms, 40ms, 40ms, 200ms});
+    std::vector<PlannedLoss> losses(std::min(count, candidates.size()));
+    now_ = draw_start_time();
+    for (PlannedLoss& loss : losses) {
+      now_ += random_.draw_duration(0ms, max_gap);
+      loss = {now_, candidates[random_.draw_index(candidates.size())]};
+      std::erase(candidates, loss.contingency);
+      std::erase(in_service_, loss.contingency);
+    }
+    return losses;
+  }
+
   void add_restoration() {
     now_ += random_.draw_chance(0.3) ? random_.draw_duration(700ms, 3s) : 3100ms;
     if (in_service_.size() + 3 >= grid_.contingencies.size() && random_.draw_chance(0.1)) {
@@ -158,7 +183,8 @@ std::string generate_scenario(std::uint64_t seed, FaultMix mix, bool is_rated) {
   const GridSize small_size = random.draw_chance(mix == FaultMix::split ? 0.5 : 0.95)
                                   ? GridSize{20, 2, 100, 10}
                                   : GridSize{60, 6, 300, 24};
-  GridSize size = is_rated ? GridSize{} : small_size;
+  const bool has_large_storms = mix == FaultMix::overload && random.draw_chance(0.25);
+  GridSize size = is_rated ? GridSize{} : has_large_storms ? storm_grid_size : small_size;
   size.export_plant_count = mix == FaultMix::units ? export_plant_count : 0;
   GridModel grid = generate_grid(size, seed);
   std::string unit_keys;
@@ -198,7 +224,7 @@ std::string generate_scenario(std::uint64_t seed, FaultMix mix, bool is_rated) {
     end = add_split(random, {grid, controller_count, loss_percent}, steps);
   } else {
     FaultGenerator faults(random, {grid, controller_count, loss_percent}, mix, steps);
-    end = LossGenerator(random, grid, faults, steps).add_groups();
+    end = LossGenerator(random, grid, faults, steps).add_groups(has_large_storms);
     faults.finish_faults(end);
   }
   return fmt::format("duration_s = {}\nseed = {}\nstep = [\n{}]\n\n{}", to_seconds(end), seed,

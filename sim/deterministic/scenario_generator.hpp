@@ -17,6 +17,8 @@ enum class FaultMix : std::uint8_t {
   units,
   /// A split of the WAN, or no quorum, for ten minutes.
   split,
+  /// Starved and briefly paused nodes of every role, and storms of up to 100 losses.
+  overload,
 };
 
 /// The text of a random scenario: groups of losses under faults, most of them followed by a

@@ -79,7 +79,7 @@ std::vector<std::string> VirtualPlayer::play_steps() {
   }
   world_.scheduler.run_until(
       std::max({world_.get_time(), world_.start_time + world_.scenario.duration,
-                last_trip_time_ + trip_settling_time}));
+                last_trip_time_ + trip_settling_time, starved_until_}));
   return failures;
 }
 
@@ -219,6 +219,40 @@ void VirtualPlayer::apply(const action::SetSettings& change, json& /*record*/) {
 
 void VirtualPlayer::apply(const action::StepLoad& load, json& /*record*/) {
   world_.plant.step_load(load.percent);
+}
+
+void VirtualPlayer::stall_nodes(const std::vector<NodeId>& nodes, Duration max_stall,
+                                TimePoint end) {
+  const auto draw_time = [=, this] {
+    return std::min(world_.random.draw_duration(1ms, max_stall), end - world_.get_time());
+  };
+  const auto apply_to_nodes = [this](const auto& action, const char* name,
+                                     const std::vector<NodeId>& targets) {
+    world_.add_record("steps",
+                      {{"action", name}, {"automatic", true}, {"nodes", list_node_names(targets)}});
+    for (const NodeId node : targets) {
+      world_.get_process(node).apply(action);
+    }
+  };
+  if (world_.get_time() >= end) {
+    return;
+  }
+  std::vector<NodeId> active_nodes = nodes;
+  std::erase_if(active_nodes, [&](NodeId node) { return !world_.get_process(node).is_active(); });
+  apply_to_nodes(action::Pause{}, "pause", active_nodes);
+  world_.scheduler.schedule_after(draw_time(), [=, this] {
+    apply_to_nodes(action::Resume{}, "resume", active_nodes);
+    world_.scheduler.schedule_after(draw_time(), [=, this] { stall_nodes(nodes, max_stall, end); });
+  });
+}
+
+void VirtualPlayer::apply(const action::Starve& starve, json& /*record*/) {
+  for (const NodeId node : nodes_) {
+    world_.get_process(node).apply(starve);
+  }
+  const TimePoint end = world_.get_time() + starve.duration;
+  starved_until_ = std::max(starved_until_, end);
+  stall_nodes(nodes_, starve.max_stall, end);
 }
 
 void VirtualPlayer::apply(const action::Partition& partition, json& record) {

@@ -23,6 +23,8 @@ class VirtualPlayer {
   /// With once_since, the requests end as soon as one from that time on is committed.
   void request_restoration(std::uint64_t trip_count, std::optional<TimePoint> once_since);
   void request_settings();
+  /// Pauses and resumes the nodes in turn until the end, and records each stall as two steps.
+  void stall_nodes(const std::vector<NodeId>& nodes, Duration max_stall, TimePoint end);
 
   // Each may add what the step resolved to its record.
   void apply(const action::Trip& trip, nlohmann::json& record);
@@ -32,6 +34,7 @@ class VirtualPlayer {
   void apply(const action::CloseByHand& close, nlohmann::json& record);
   void apply(const action::SetSettings& change, nlohmann::json& record);
   void apply(const action::StepLoad& load, nlohmann::json& record);
+  void apply(const action::Starve& starve, nlohmann::json& record);
   void apply(const action::Partition& partition, nlohmann::json& record);
   void apply(const action::Heal& heal, nlohmann::json& record);
   void apply(const action::SetNetwork& change, nlohmann::json& record);
@@ -54,6 +57,7 @@ class VirtualPlayer {
   /// A trip ends the restoration that is in progress.
   std::uint64_t trip_count_ = 0;
   TimePoint last_trip_time_{};
+  TimePoint starved_until_{};
 };
 
 }  // namespace ras::sim::deterministic

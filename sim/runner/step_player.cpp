@@ -226,6 +226,11 @@ void StepPlayer::apply(const action::ScaleInputs& /*inputs*/, Execution& /*execu
       "detector's station_lan.toml");
 }
 
+void StepPlayer::apply(const action::Starve& /*starve*/, Execution& /*execution*/) {
+  throw InputError(
+      "the action \"starve\" needs ras-simulate: on real processes, use pause and resume");
+}
+
 void StepPlayer::apply(const action::TestBreaker& test, Execution& /*execution*/) {
   for (const ContingencyId contingency : test.contingencies) {
     if (!cluster_.get_equipment().test_breaker(contingency)) {

@@ -59,6 +59,7 @@ class StepPlayer {
   void apply(const action::FalseSignal& signal, Execution& execution);
   void apply(const action::FailRelay& failure, Execution& execution);
   static void apply(const action::ScaleInputs& inputs, Execution& execution);
+  static void apply(const action::Starve& starve, Execution& execution);
   void apply(const action::TestBreaker& test, Execution& execution);
   void apply(const action::CorruptTelemetry& corruption, Execution& execution);
   void apply(const action::ReplayPackets& replay, Execution& execution);

@@ -63,6 +63,15 @@ struct Kill {};
 struct Pause {};
 struct Resume {};
 
+/// The nodes' host is short of CPU time.
+struct Starve {
+  Duration duration{};
+  /// The nodes stall and run in turn, each for a random time of up to this.
+  Duration max_stall{};
+  /// Multiplies the time of a controller's computations.
+  double slowdown = 1;
+};
+
 struct PowerLoss {
   /// Whether a part of the unsynced writes survives. Otherwise all are lost.
   bool has_torn_writes = false;
@@ -154,7 +163,7 @@ using Action =
                  action::Heal, action::SetNetwork, action::SetTelemetry, action::SkewClock,
                  action::JamBreakers, action::FalseSignal, action::CorruptTelemetry,
                  action::ReplayPackets, action::FailRelay, action::TestBreaker, action::CloseByHand,
-                 action::ReturnSupply, action::ChangeMeters, action::ScaleInputs>;
+                 action::ReturnSupply, action::ChangeMeters, action::ScaleInputs, action::Starve>;
 
 enum class Alignment : std::uint8_t { none, table_switch, table_push };
 

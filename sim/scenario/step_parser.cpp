@@ -214,6 +214,13 @@ Action parse_step_load(const TomlValue& table) {
   return action::StepLoad{table.get("percent").as_number(-99, 1000)};
 }
 
+Action parse_starve(const TomlValue& table) {
+  const auto slowdown = table.find("slowdown");
+  return action::Starve{parse_seconds(table.get("duration_s")),
+                        parse_milliseconds(table.get("max_stall_ms"), 10, 60e3),
+                        slowdown ? slowdown->as_number(1, 1e4) : 1};
+}
+
 Action parse_slow_disk(const TomlValue& table) {
   return action::SlowDisk{parse_milliseconds(table.get("sync_ms"), 0, 3.6e6)};
 }
@@ -264,6 +271,7 @@ ActionSyntax find_syntax(const TomlValue& name) {
        {"kill", {{"nodes"}, make_action<action::Kill>}},
        {"pause", {{"nodes"}, make_action<action::Pause>}},
        {"resume", {{"nodes"}, make_action<action::Resume>}},
+       {"starve", {{"nodes", "duration_s", "max_stall_ms", "slowdown"}, parse_starve}},
        {"power_loss", {{"nodes", "torn_writes"}, parse_power_loss}},
        {"slow_disk", {{"nodes", "sync_ms"}, parse_slow_disk}},
        {"fill_disk", {{"nodes", "sync_ms"}, make_action<action::FillDisk>}},

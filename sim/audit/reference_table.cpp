@@ -10,6 +10,11 @@ namespace ras::sim {
 
 using nlohmann::json;
 
+ReferenceTable::Term ReferenceTable::read_term(const json& term) {
+  const auto contingencies = term.at("contingencies").get<ContingencySet>();
+  return {{contingencies.begin(), contingencies.end()}, term.at("weight")};
+}
+
 ReferenceTable::ReferenceTable(const json& table)
     : uses_running_maximum_(table.at("common").value("uses_running_maximum", false)),
       units_(table),
@@ -71,18 +76,17 @@ ReferenceTable::ReferenceTable(const json& table)
     budget_ = storm.at("budget");
     shared_relief_ = storm.at("shared_relief");
     for (const json& term : storm.at("terms")) {
-      storm_terms_.push_back({term.at("contingencies").get<ContingencySet>(), term.at("weight")});
+      storm_terms_.push_back(read_term(term));
     }
     for (const json& term : storm.at("overlaps")) {
-      overlaps_.push_back({term.at("contingencies").get<ContingencySet>(), term.at("weight")});
+      overlaps_.push_back(read_term(term));
     }
   }
   if (table.at("common").contains("surplus_margins")) {
     const json& margins = table.at("common").at("surplus_margins");
     surplus_margins_ = margins.at("by_size").get<std::vector<std::int64_t>>();
     for (const json& term : margins.at("exceptions")) {
-      margin_exceptions_.push_back(
-          {term.at("contingencies").get<ContingencySet>(), term.at("weight")});
+      margin_exceptions_.push_back(read_term(term));
     }
   }
   const auto append_feeders = [&](FeederList& list, const json& items) {
@@ -99,8 +103,7 @@ ReferenceTable::ReferenceTable(const json& table)
       Constraint& constraint = constraints_.emplace_back();
       append_feeders(constraint.feeders, item.at("feeders"));
       for (const json& term : item.at("terms")) {
-        constraint.terms.push_back(
-            {term.at("contingencies").get<ContingencySet>(), term.at("weight")});
+        constraint.terms.push_back(read_term(term));
       }
     }
   }
@@ -174,6 +177,24 @@ std::pair<std::int64_t, std::int64_t> ReferenceTable::walk_segments(
   return {level, level - passed};
 }
 
+std::vector<bool> ReferenceTable::mark_members(const ContingencySet& members) const {
+  std::vector<bool> is_member(contingencies_.size());
+  for (const ContingencyId id : members) {
+    is_member.at(id) = true;
+  }
+  return is_member;
+}
+
+std::int64_t ReferenceTable::sum_terms(const std::vector<Term>& terms,
+                                       const std::vector<bool>& is_member) {
+  const auto is_marked = [&](ContingencyId id) { return id < is_member.size() && is_member[id]; };
+  std::int64_t total = 0;
+  for (const Term& term : terms) {
+    total += std::ranges::all_of(term.contingencies, is_marked) ? term.weight : 0;
+  }
+  return total;
+}
+
 std::int64_t ReferenceTable::find_overlap(const ContingencySet& prefix,
                                           ContingencyId member) const {
   std::int64_t overlap = 0;
@@ -195,9 +216,7 @@ std::int64_t ReferenceTable::compute_surplus(const ContingencySet& prefix, std::
         std::ranges::any_of(prefix, [&](ContingencyId line) { return is_behind(id, line); });
     surplus += contingencies_[id].relief - (is_separated ? 0 : contingencies_[id].supply);
   }
-  for (const Term& term : storm_terms_) {
-    surplus += std::ranges::includes(prefix, term.contingencies) ? term.weight : 0;
-  }
+  surplus += sum_terms(storm_terms_, mark_members(prefix));
   for (const ContingencyId id : std::set(prefix.begin(), prefix.end())) {
     surplus -= find_overlap(prefix, id);
   }
@@ -270,54 +289,62 @@ std::int64_t ReferenceTable::compute_later_supply(const std::vector<ContingencyI
 }
 
 FeederSet ReferenceTable::compute_entry(const std::vector<RuleEvent>& events) const {
-  return evaluate_events(events).first;
+  const std::vector<bool>& is_selected = evaluate_events(events).is_selected;
+  FeederSet entry;
+  for (FeederId feeder = 0; feeder < is_selected.size(); ++feeder) {
+    if (is_selected[feeder]) {
+      entry.insert(entry.end(), feeder);
+    }
+  }
+  return entry;
 }
 
 std::set<UnitId> ReferenceTable::compute_unit_entry(const std::vector<RuleEvent>& events) const {
-  return units_.empty() ? std::set<UnitId>() : units_.select_units(evaluate_events(events).second);
+  return units_.empty() ? std::set<UnitId>()
+                        : units_.select_units(evaluate_events(events).relieved);
 }
 
-std::pair<FeederSet, ContingencySet> ReferenceTable::evaluate_events(
+const ReferenceTable::Evaluation& ReferenceTable::evaluate_events(
     const std::vector<RuleEvent>& events) const {
-  FeederSet entry;
-  ContingencySet relieved;
-  std::ptrdiff_t relieved_count = 0;
-  std::int64_t withheld_depth = 0;
-  std::int64_t max_depth = 0;
-  for (std::size_t count = 1; count <= events.size(); ++count) {
-    if (uses_running_maximum_
-            ? events[count - 1].is_recovery() || events[count - 1].step.adds_nothing()
-            : count < events.size()) {
-      continue;
-    }
-    const auto [members, other_supply, known_surplus, has_late_member, island_members] =
-        split_events({events.begin(), events.begin() + static_cast<std::ptrdiff_t>(count)},
-                     relieved_count);
-    const ContingencySet all = units_.drop_commanded_losses(members);
-    if (!uses_running_maximum_) {
-      for (relieved_count = std::ssize(members);
-           !fits_budget({members.begin(), members.begin() + relieved_count}, 0);) {
-        --relieved_count;
-      }
-    } else if (!units_.exceeds_cap(all) &&
-               ((known_surplus > 0 || has_late_member) && assured_count_ != INT64_MAX
-                    ? (!has_late_member && known_surplus <= compute_surplus_margin(all)) ||
-                          compute_surplus(all, max_depth, other_supply) + known_surplus <= budget_
-                    : fits_budget(all, withheld_depth))) {
-      relieved_count = std::ssize(members);
-    }
-    const auto [losses, loss_count] = units_.drop_commanded_losses(members, relieved_count);
-    relieved = {losses.begin(), losses.begin() + loss_count};
-    const std::int64_t later_supply = compute_later_supply(losses, loss_count);
-    if (relieved_count < std::ssize(members)) {
-      withheld_depth =
-          std::max(withheld_depth, compute_balance_level(relieved, later_supply).second);
-    }
-    max_depth =
-        std::max(max_depth, compute_balance_level(relieved, other_supply + later_supply).second);
-    entry.merge(select_feeders(relieved, other_supply + later_supply, island_members));
+  if (const auto known = evaluations_.find(events); known != evaluations_.end()) {
+    return known->second;
   }
-  return {entry, relieved};
+  Evaluation evaluation = uses_running_maximum_ && !events.empty()
+                              ? evaluate_events({events.begin(), events.end() - 1})
+                              : Evaluation{std::vector<bool>(feeder_kw_.size())};
+  if (events.empty() || (uses_running_maximum_ &&
+                         (events.back().is_recovery() || events.back().step.adds_nothing()))) {
+    return evaluations_[events] = std::move(evaluation);
+  }
+  auto& [is_selected, relieved, relieved_count, withheld_depth, max_depth] = evaluation;
+  const auto [members, other_supply, known_surplus, has_late_member, island_members] =
+      split_events(events, relieved_count);
+  const ContingencySet all = units_.drop_commanded_losses(members);
+  if (!uses_running_maximum_) {
+    for (relieved_count = std::ssize(members);
+         !fits_budget({members.begin(), members.begin() + relieved_count}, 0);) {
+      --relieved_count;
+    }
+  } else if (!units_.exceeds_cap(all) &&
+             ((known_surplus > 0 || has_late_member) && assured_count_ != INT64_MAX
+                  ? (!has_late_member && known_surplus <= compute_surplus_margin(all)) ||
+                        compute_surplus(all, max_depth, other_supply) + known_surplus <= budget_
+                  : fits_budget(all, withheld_depth))) {
+    relieved_count = std::ssize(members);
+  }
+  const auto [losses, loss_count] = units_.drop_commanded_losses(members, relieved_count);
+  relieved = {losses.begin(), losses.begin() + loss_count};
+  const std::int64_t later_supply = compute_later_supply(losses, loss_count);
+  if (relieved_count < std::ssize(members)) {
+    withheld_depth = std::max(withheld_depth, compute_balance_level(relieved, later_supply).second);
+  }
+  max_depth =
+      std::max(max_depth, compute_balance_level(relieved, other_supply + later_supply).second);
+  for (const FeederId feeder :
+       select_feeders(relieved, other_supply + later_supply, island_members)) {
+    is_selected[feeder] = true;
+  }
+  return evaluations_[events] = std::move(evaluation);
 }
 
 FeederSet ReferenceTable::compute_full_entry(const std::vector<RuleEvent>& events) const {
@@ -330,6 +357,7 @@ FeederSet ReferenceTable::select_feeders(const ContingencySet& armed, std::int64
                                          const ContingencySet& island_members) const {
   ContingencySet members = armed;
   members.insert(island_members.begin(), island_members.end());
+  const std::vector<bool> is_member = mark_members(members);
   FeederSet entry;
   const auto select = [&](const FeederList& feeders, std::int64_t level) {
     for (const auto& [feeder, threshold] : feeders) {
@@ -340,11 +368,7 @@ FeederSet ReferenceTable::select_feeders(const ContingencySet& armed, std::int64
   };
   select(balance_feeders_, compute_balance_level(armed, other_supply).first);
   for (const Constraint& constraint : constraints_) {
-    std::int64_t level = 0;
-    for (const Term& term : constraint.terms) {
-      level += std::ranges::includes(members, term.contingencies) ? term.weight : 0;
-    }
-    select(constraint.feeders, level);
+    select(constraint.feeders, sum_terms(constraint.terms, is_member));
   }
   return entry;
 }

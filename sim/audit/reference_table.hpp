@@ -3,6 +3,7 @@
 // The entry rule, implemented again from docs/reference/table-format.md alone. It must
 // share no code with src/scheme/table or src/arming.
 
+#include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <set>
@@ -32,6 +33,7 @@ struct StepDetails {
   std::optional<std::int32_t> lost_supply_kw;
 
   bool adds_nothing() const { return is_commanded || has_roster || lost_supply_kw == 0; }
+  auto operator<=>(const StepDetails&) const = default;
 };
 
 /// An event as the rule takes it.
@@ -42,6 +44,7 @@ struct RuleEvent {
   StepDetails step;
 
   bool is_recovery() const { return step.remaining_kw && *step.remaining_kw >= power_kw; }
+  auto operator<=>(const RuleEvent&) const = default;
 };
 
 class ReferenceTable {
@@ -81,7 +84,8 @@ class ReferenceTable {
     bool is_on_other_island = false;
   };
   struct Term {
-    ContingencySet contingencies;
+    /// In ascending order.
+    std::vector<ContingencyId> contingencies;
     std::int64_t weight = 0;
   };
   /// Pairs of a feeder and its threshold.
@@ -101,13 +105,27 @@ class ReferenceTable {
     ContingencySet island_members;
   };
 
+  /// The rule's state after a sequence of events.
+  struct Evaluation {
+    /// By feeder.
+    std::vector<bool> is_selected;
+    /// The members that get their relief.
+    ContingencySet relieved;
+    std::ptrdiff_t relieved_count = 0;
+    std::int64_t withheld_depth = 0;
+    std::int64_t max_depth = 0;
+  };
+
+  static Term read_term(const nlohmann::json& term);
+  /// The total weight of the terms whose contingencies are all members.
+  static std::int64_t sum_terms(const std::vector<Term>& terms, const std::vector<bool>& is_member);
+  std::vector<bool> mark_members(const ContingencySet& members) const;
   /// reference_series.cpp has these two.
   /// The first relieved_count members have tripped their units.
   RuleInputs split_events(const std::vector<RuleEvent>& events,
                           std::ptrdiff_t relieved_count = PTRDIFF_MAX) const;
   std::int64_t convert_to_units(std::int64_t power_kw) const;
-  /// The feeders, and the members that get their relief.
-  std::pair<FeederSet, ContingencySet> evaluate_events(const std::vector<RuleEvent>& events) const;
+  const Evaluation& evaluate_events(const std::vector<RuleEvent>& events) const;
   /// compute_balance_level without the subsets for a shared unit.
   std::pair<std::int64_t, std::int64_t> walk_segments(const ContingencySet& armed,
                                                       std::int64_t other_supply) const;
@@ -156,6 +174,8 @@ class ReferenceTable {
   std::vector<std::int64_t> cascade_losses_kw_;
   std::vector<std::int64_t> response_permilles_;
   std::vector<std::int64_t> max_cascade_totals_kw_;
+  /// Each loss of a storm needs the entry of every prefix before it.
+  mutable std::map<std::vector<RuleEvent>, Evaluation> evaluations_;
 };
 
 }  // namespace ras::sim

@@ -114,9 +114,13 @@ def measure_recovery(run_directory: Path, overload_end_s: float) -> Table:
         if alarm["alarm"] == "degraded" and alarm["time_us"] < probe_us
     }
     return {
-        "recovery_s": round((max(*back_times_us, *degraded_until_us.values(), 0) - end_us) / 1e6, 1),
+        "recovery_s": round(
+            (max(*back_times_us, *degraded_until_us.values(), 0) - end_us) / 1e6, 1
+        ),
         "longest_table_gap_s": round(max(gaps_us.values()) / 1e6, 1),
-        "degraded_node_count": sum(end > run["start_time_us"] for end in degraded_until_us.values()),
+        "degraded_node_count": sum(
+            end > run["start_time_us"] for end in degraded_until_us.values()
+        ),
         "election_count": sum(
             item["event"] == "leader" and item["time_us"] > run["start_time_us"] for item in log
         ),

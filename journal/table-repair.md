@@ -72,7 +72,7 @@ Most changes were measured together. These were measured alone:
 | Batched probes, in the final build | 17 of 25 tables late, 1,718 CPU seconds, 2.8 million control datagrams; one election, no default (one run) | As above |
 | 16 threads, in alternated runs | A quiet table takes 0.60 to 0.69 s; 4, 3 and 0 late | 0.52 to 0.62 s; 0 and 2 late |
 
-`benchmarks/controller_starvation.py` confines the five controllers of the rated system, and two busy loops, to one core for 20 s. In one
+`benchmarks/controller_starvation.py` (now `overload_recovery.py starvation --hogs 2`) confines the five controllers of the rated system, and two busy loops, to one core for 20 s. In one
 run two tables were late and the leader changed once. The host had 8.7 busy cores before, 6.6 meanwhile and 8.9 afterwards, and the
 first timely push came 0.6 s after the release.
 

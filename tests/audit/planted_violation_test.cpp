@@ -264,6 +264,14 @@ TEST_F(PlantedViolationTest, GroundTruthIsIncomplete) {
   EXPECT_EQ(summary_["promises"]["run"]["violated"], 5);
 }
 
+TEST_F(PlantedViolationTest, ControllerHasCaughtAnException) {
+  records_["alarms"].push_back({{"time_us", 0},
+                                {"node", "controller:1"},
+                                {"alarm", "computation_failed"},
+                                {"active", true}});
+  EXPECT_THAT(list_violated_promises(), ElementsAre("run"));
+}
+
 TEST_F(PlantedViolationTest, BadRecordIsNamedByFileAndLine) {
   records_["breakers"][1]["feeder"] = 6;
   EXPECT_THAT([&] { list_violated_promises(); },

@@ -30,6 +30,11 @@ INSTANTIATE_TEST_SUITE_P(Simulation, RandomSeeds,
                          testing::Combine(testing::Values(FaultMix::broad, FaultMix::focused),
                                           testing::Range<std::uint64_t>(1, 51)));
 
+// These seeds have starvation and pauses on the small grids.
+INSTANTIATE_TEST_SUITE_P(Overload, RandomSeeds,
+                         testing::Combine(testing::Values(FaultMix::overload),
+                                          testing::Range<std::uint64_t>(1, 10)));
+
 INSTANTIATE_TEST_SUITE_P(FixedFailures, RandomSeeds,
                          testing::Combine(testing::Values(FaultMix::focused),
                                           testing::Values(73000122, 73000136, 73000222)));

@@ -17,6 +17,8 @@ constexpr int coordinator_period_count = 2;
 constexpr int roster_period_count = 4;
 /// In rounds: how long a new coordinator has to show that it hears this detector.
 constexpr int trial_round_count = 3;
+/// The late polls of fewer coordinators can come from their wrong clocks.
+constexpr int min_congested_coordinator_count = 4;
 
 /// Each further step has twice as many detectors, so on a side of any size only a few start first.
 Duration compute_start_delay(NodeId detector) {
@@ -60,6 +62,7 @@ void RosterTracker::restart(TimePoint now) {
   quorum_lost_at_ = now + timing::scale_to_network(DetectorParameters::quorum_timeout);
   deferred_until_ = {};
   polled_at_.clear();
+  late_polls_.clear();
   is_polling_ = false;
   summary_.reset();
 }
@@ -77,8 +80,13 @@ void RosterTracker::add_round_trip(std::uint32_t controller, TimePoint now) {
 
 void RosterTracker::handle_poll(NodeId sender, const RosterPoll& poll, TimePoint now,
                                 std::vector<OutgoingMessage>& messages) {
-  if (poll.recipient != self_ || poll.sent_at <= polled_at_[sender] ||
-      std::chrono::abs(now - poll.sent_at) > timing::scale_to_network(roster_poll_life)) {
+  if (poll.recipient != self_ || poll.sent_at <= polled_at_[sender]) {
+    return;
+  }
+  if (now - poll.sent_at > timing::round_trip + DetectorParameters::reply_margin) {
+    record_late_poll(sender, poll.sent_at, now);
+  }
+  if (std::chrono::abs(now - poll.sent_at) > timing::scale_to_network(roster_poll_life)) {
     return;
   }
   const Duration period = coordinator_.compute_round_period();
@@ -99,6 +107,22 @@ void RosterTracker::handle_poll(NodeId sender, const RosterPoll& poll, TimePoint
   adopt_summary(poll.summary, now);
 }
 
+// Queues that outlast a round hide each coordinator's members from it. Every detector would then
+// poll, and the polls would keep the queues full.
+void RosterTracker::record_late_poll(NodeId sender, TimePoint sent_at, TimePoint now) {
+  if (sent_at <= late_polls_[sender].sent_at) {
+    return;
+  }
+  late_polls_[sender] = {sent_at, now};
+  const Duration period = coordinator_.compute_round_period();
+  if (std::ranges::count_if(late_polls_, [&](const auto& item) {
+        return item.second.received_at > now - period;
+      }) >= min_congested_coordinator_count) {
+    is_polling_ = false;
+    deferred_until_ = std::max(deferred_until_, now + period);
+  }
+}
+
 void RosterTracker::adopt_summary(const std::optional<RosterSummary>& summary, TimePoint now) {
   if (summary) {
     summary_ = summary;
@@ -114,6 +138,10 @@ void RosterTracker::handle_timer(bool may_poll, TimePoint now, TimePoint latest_
                                  std::vector<OutgoingMessage>& messages) {
   if (!may_poll && now >= get_polling_start()) {
     deferred_until_ = now + coordinator_.compute_round_time();
+  }
+  // After a stall that they share, all detectors are past their start, and would poll at once.
+  if (!is_polling_ && now > get_polling_start() + timing::arrival_bound) {
+    deferred_until_ = now;
   }
   if (now < get_polling_start()) {
     is_polling_ = false;

@@ -34,6 +34,8 @@ class RosterTracker {
  private:
   /// From when the detector polls, unless a further round trip or poll arrives.
   TimePoint get_polling_start() const;
+  /// Suspends the polling if the polls of several coordinators are waiting in queues.
+  void record_late_poll(NodeId sender, TimePoint sent_at, TimePoint now);
   void adopt_summary(const std::optional<RosterSummary>& summary, TimePoint now);
 
   const NodeId self_;
@@ -46,6 +48,12 @@ class RosterTracker {
   TimePoint deferred_until_{};
   /// By coordinator: RosterPoll::sent_at of its latest poll.
   std::map<NodeId, TimePoint> polled_at_;
+  struct LatePoll {
+    TimePoint sent_at{};
+    TimePoint received_at{};
+  };
+  /// By coordinator: its latest poll that took longer than a round allows for the reply.
+  std::map<NodeId, LatePoll> late_polls_;
   bool is_polling_ = false;
   std::optional<RosterSummary> summary_;
   TimePoint summary_expires_at_{};

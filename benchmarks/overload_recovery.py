@@ -167,8 +167,8 @@ def main() -> int:
         runner.communicate()
     rules = json.loads((run_directory / "summary.json").read_text())["rules"]
     violations = {name: rule["violated"] for name, rule in rules.items() if rule["violated"]}
-    result = measure_recovery(run_directory, START_S + duration_s) | {"violations": violations}
-    print(json.dumps(result))
+    result = measure_recovery(run_directory, START_S + duration_s)
+    print(json.dumps(result | {"violations": violations}))
     is_live = "table" in result["probe_causes"] and "default" not in result["probe_causes"]
     is_back = is_live and result["recovery_s"] < RECOVERY_LIMIT_S
     return 0 if is_back and violations.keys() <= LATENESS_RULES else 1

@@ -222,15 +222,20 @@ TEST_F(UnitTripsTest, VerifiedSetStaysUnderTheFrequencyLimitIfItsPlantsAreSilent
   settings.balance_margin_percent = 50;
   model.frequency.underfrequency_stages_hz.resize(1);
   model.frequency.droop_pu *= 100;
-  model.frequency.load_damping_pu *= 1.5 * ExportPlant::unit_mw / compute().details.safe_surplus_mw;
-  const ComputedTable computed = compute_with_units();
-  const auto needs_its_units = [&](const Contingencies& ids) {
-    return !is_alarmed(computed.details, ids) && !list_units(computed, ids).empty() &&
-           !assess(computed, ids).exceeds_frequency_limit &&
-           assess_entry(model, computed.details, ids, list_entry(computed, ids))
-               .exceeds_frequency_limit;
+  const double unit_damping_pu =
+      model.frequency.load_damping_pu * ExportPlant::unit_mw / compute().details.safe_surplus_mw;
+  const auto has_set_that_needs_its_units = [&](double surplus_in_units) {
+    model.frequency.load_damping_pu = surplus_in_units * unit_damping_pu;
+    const ComputedTable computed = compute_with_units();
+    return std::ranges::any_of(list_all_cases(), [&](const Contingencies& ids) {
+      return !is_alarmed(computed.details, ids) && !list_units(computed, ids).empty() &&
+             !assess(computed, ids).exceeds_frequency_limit &&
+             assess_entry(model, computed.details, ids, list_entry(computed, ids))
+                 .exceeds_frequency_limit;
+    });
   };
-  EXPECT_KNOWN_BUG(std::ranges::none_of(list_all_cases(), needs_its_units));
+  EXPECT_KNOWN_BUG(
+      std::ranges::none_of(std::array{1.5, 1.25, 1.75, 2.0, 2.5}, has_set_that_needs_its_units));
 }
 
 TEST_F(UnitTripsTest, NoUnitIsArmedThatWouldReachTheSecondStageIfNoFeederOpened) {

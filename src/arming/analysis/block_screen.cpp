@@ -230,6 +230,11 @@ bool BlockScreen::screen_entry(const Outage& outage, const ContingencySet& conti
   if (!suspect_rows_.empty()) {
     table_.get_order().list_shed_loads(members, shed_loads_);
   }
+  // Once the worst row has its exact margin, the bounds of most others are below it.
+  if (const auto highest = std::ranges::max_element(suspect_rows_, {}, &SuspectRow::max_fraction);
+      highest != suspect_rows_.end()) {
+    std::iter_swap(suspect_rows_.begin(), highest);
+  }
   Loading worst{.fraction = 1 - screen_tolerance};
   for (const auto [row, flow, max_fraction] : suspect_rows_) {
     if (!(max_fraction <= worst.fraction)) {

@@ -32,9 +32,18 @@ CaseVerifier::CaseVerifier(const DraftTable& table, Remedies remedies, const Blo
 }
 
 void CaseVerifier::start_entry(const ContingencySet& contingencies) {
-  contingencies_ = contingencies;
+  if (std::exchange(contingencies_, contingencies) != contingencies) {
+    max_shed_mw_.reset();
+  }
   table_.compute_members(contingencies, entry_);
   has_effect_ = false;
+}
+
+double CaseVerifier::get_max_shed_mw() {
+  if (!max_shed_mw_) {
+    max_shed_mw_ = remedies_.compute_max_shed_mw(contingencies_);
+  }
+  return *max_shed_mw_;
 }
 
 const Shed& CaseVerifier::get_shed() {
@@ -57,9 +66,7 @@ bool CaseVerifier::is_unsecurable(const Outage& outage) const {
   return outage.splits_grid() || (trips != nullptr && trips->exceeds_cap(outage.get_units()));
 }
 
-bool CaseVerifier::verify_case(const ContingencySet& contingencies, double max_shed_mw,
-                               VerificationResults& results) {
-  max_shed_mw_ = max_shed_mw;
+bool CaseVerifier::verify_case(const ContingencySet& contingencies, VerificationResults& results) {
   const Outage outage(table_.get_outages(), contingencies, false);
   bool is_secure = !is_unsecurable(outage);
   if (is_secure) {
@@ -74,8 +81,7 @@ bool CaseVerifier::verify_case(const ContingencySet& contingencies, double max_s
   return is_secure;
 }
 
-std::optional<Amendment> CaseVerifier::add_kept_members(const KeptAmendment& kept,
-                                                        double max_shed_mw) {
+std::optional<Amendment> CaseVerifier::add_kept_members(const KeptAmendment& kept) {
   const ShedOrder& order = table_.get_order();
   RankSet& members = entry_.shed.members;
   Amendment amendment{kept.contingencies};
@@ -96,8 +102,8 @@ std::optional<Amendment> CaseVerifier::add_kept_members(const KeptAmendment& kep
   }
   amendment.load_mw = order.compute_load_mw(members);
   const bool is_empty = amendment.weights.empty() && amendment.plan.ranks.empty();
-  return is_empty || amendment.load_mw > max_shed_mw ? std::nullopt
-                                                     : std::optional(std::move(amendment));
+  return is_empty || amendment.load_mw > get_max_shed_mw() ? std::nullopt
+                                                           : std::optional(std::move(amendment));
 }
 
 bool CaseVerifier::is_entry_secure(const ContingencySet& contingencies) {
@@ -112,20 +118,20 @@ bool CaseVerifier::has_secure_flows(const ContingencySet& contingencies) {
   return is_entry_secure(contingencies);
 }
 
-bool CaseVerifier::try_kept_amendment(const KeptAmendment& kept, double max_shed_mw,
-                                      VerificationResults& results) {
+bool CaseVerifier::try_kept_amendment(const KeptAmendment& kept, VerificationResults& results,
+                                      double max_load_mw) {
   const ContingencySet& pair = kept.contingencies;
-  max_shed_mw_ = max_shed_mw;
   start_entry(pair);
-  std::optional<Amendment> amendment = add_kept_members(kept, max_shed_mw);
-  if (!amendment || !(is_entry_secure(pair) || extend_explicit_entry(*amendment))) {
+  std::optional<Amendment> amendment = add_kept_members(kept);
+  if (!amendment || amendment->load_mw > max_load_mw ||
+      !(is_entry_secure(pair) || extend_explicit_entry(*amendment, max_load_mw))) {
     return false;
   }
   results.amendments.push_back(std::move(*amendment));
   return true;
 }
 
-bool CaseVerifier::extend_explicit_entry(Amendment& amendment) {
+bool CaseVerifier::extend_explicit_entry(Amendment& amendment, double max_load_mw) {
   const OutageModel& outages = table_.get_outages();
   if (amendment.plan.ranks.empty() || !outages.has_unit_gains()) {
     return false;
@@ -133,16 +139,17 @@ bool CaseVerifier::extend_explicit_entry(Amendment& amendment) {
   const Outage outage(outages, contingencies_, false);
   const std::optional<Loading> overload =
       is_unsecurable(outage) ? std::nullopt : find_overload(outage);
-  const double max_shed_mw = std::min(max_shed_mw_, max_extension_ratio * amendment.load_mw);
+  const double max_shed_mw =
+      std::min({get_max_shed_mw(), max_load_mw, max_extension_ratio * amendment.load_mw});
   return overload && deepen_relief_lists(outage, *overload, max_shed_mw, amendment);
 }
 
-bool CaseVerifier::verify_without_program(const ContingencySet& pair, double max_shed_mw,
+bool CaseVerifier::verify_without_program(const ContingencySet& pair,
                                           VerificationResults& results) {
   const std::size_t amendment_count = results.amendments.size();
   const std::size_t insecure_count = results.insecure_cases.size();
   defers_programs_ = true;
-  verify_case(pair, max_shed_mw, results);
+  verify_case(pair, results);
   defers_programs_ = false;
   if (needs_program_) {
     results.amendments.resize(amendment_count);
@@ -152,20 +159,18 @@ bool CaseVerifier::verify_without_program(const ContingencySet& pair, double max
 }
 
 void CaseVerifier::keep_insecure_pair(const ContingencySet& pair, const KeptAmendment* kept,
-                                      double max_shed_mw, VerificationResults& results) {
+                                      VerificationResults& results) {
   results.insecure_cases.push_back(pair);
   start_entry(pair);
-  if (auto amendment = kept != nullptr ? add_kept_members(*kept, max_shed_mw) : std::nullopt) {
+  if (auto amendment = kept != nullptr ? add_kept_members(*kept) : std::nullopt) {
     results.amendments.push_back(std::move(*amendment));
   }
 }
 
-void CaseVerifier::restore_triple(const KeptAmendment& kept, double max_shed_mw,
-                                  VerificationResults& results) {
+void CaseVerifier::restore_triple(const KeptAmendment& kept, VerificationResults& results) {
   const ContingencySet& triple = kept.contingencies;
-  max_shed_mw_ = max_shed_mw;
   start_entry(triple);
-  if (std::optional<Amendment> amendment = add_kept_members(kept, max_shed_mw)) {
+  if (std::optional<Amendment> amendment = add_kept_members(kept)) {
     results.amendments.push_back(std::move(*amendment));
   } else {
     start_entry(triple);
@@ -198,7 +203,7 @@ bool CaseVerifier::complete_balance(const Outage& outage, const ContingencySet& 
       if (entry_.shed.members.contains(rank) || order.feeders[rank].is_credited) {
         continue;
       }
-      if (selected.load_mw + order.feeders[rank].load_mw > max_shed_mw_) {
+      if (selected.load_mw + order.feeders[rank].load_mw > get_max_shed_mw()) {
         break;
       }
       if (is_acceptable(rank)) {
@@ -277,8 +282,8 @@ bool CaseVerifier::secure_branches(const Outage& real_outage, const ContingencyS
 
 double CaseVerifier::compute_max_relieved_mw(double load_mw) {
   const ReliefBound& bound = remedies_.relief_bound;
-  if (max_shed_mw_ <= load_mw + bound.get_min_mw()) {
-    return max_shed_mw_;
+  if (get_max_shed_mw() <= load_mw + bound.get_min_mw()) {
+    return get_max_shed_mw();
   }
   const OutageModel& outages = table_.get_outages();
   const double overload_mw =
@@ -286,7 +291,7 @@ double CaseVerifier::compute_max_relieved_mw(double load_mw) {
           ? screen_->compute_max_overload_mw()
           : Outage(outages, contingencies_, false).compute_max_overload_mw(get_shed().effect);
   return std::min(
-      max_shed_mw_,
+      get_max_shed_mw(),
       load_mw + bound.compute_max_mw({contingencies_.begin(), contingencies_.end()}, overload_mw));
 }
 
@@ -340,6 +345,18 @@ bool CaseVerifier::deepen_relief_lists(const Outage& outage, Loading overload, d
   return false;
 }
 
+// Lowering the requirement of a row lowers the least shortfall by no more than that, and only if
+// the row is binding.
+bool CaseVerifier::is_shortfall_within_gaps(const ShedPlan& plan) const {
+  const OutageModel& outages = table_.get_outages();
+  double gaps_mw = ShedPlan::max_shortfall_mw;
+  for (const std::uint32_t branch : plan.binding_branches) {
+    const MonitoredBranch& monitored = outages.get_monitored({outages.find_row(branch).value()});
+    gaps_mw += (1 - monitored.target) * monitored.limit_mw;
+  }
+  return plan.shortfall_mw <= gaps_mw;
+}
+
 bool CaseVerifier::amend_entry(const Outage& outage, const ContingencySet& contingencies,
                                bool keeps_partial_relief, VerificationResults& results) {
   const auto overload = find_overload(outage);
@@ -363,12 +380,16 @@ bool CaseVerifier::amend_entry(const Outage& outage, const ContingencySet& conti
     return false;
   }
   ++results.optimization_count;
-  const FlowVector limits = last_resort_target * table_.get_outages().get_limits();
+  bool can_reach_limits = true;
   const auto optimize_entry = [&](ShedGoal goal, float max_fraction) {
     goal.nesting_weight = nesting_weight;
     goal.max_added_mw = (goal.accepts_shortfall ? best_effort_share : 1) * (max_shed_mw - load_mw);
     Shed shed = get_shed();
     ShedPlan plan = optimize_shed(table_.get_outages(), table_.get_order(), outage, goal, shed);
+    can_reach_limits = is_shortfall_within_gaps(plan);
+    if (plan.ranks.empty()) {
+      return false;
+    }
     const auto remaining = search_.find_overload(outage, shed);
     if (remaining && remaining->fraction >= max_fraction) {
       return false;
@@ -378,8 +399,11 @@ bool CaseVerifier::amend_entry(const Outage& outage, const ContingencySet& conti
     entry_.shed = std::move(shed);
     return !remaining;
   };
-  return optimize_entry({.max_cost = max_cost}, 1) ||
-         optimize_entry({.max_cost = max_cost, .targets = &limits}, 1) ||
+  if (optimize_entry({.max_cost = max_cost}, 1)) {
+    return true;
+  }
+  const FlowVector limits = last_resort_target * table_.get_outages().get_limits();
+  return (can_reach_limits && optimize_entry({.max_cost = max_cost, .targets = &limits}, 1)) ||
          (keeps_partial_relief &&
           optimize_entry({.max_cost = max_best_effort_cost, .accepts_shortfall = true},
                          overload->fraction));

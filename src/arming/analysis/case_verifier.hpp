@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <stop_token>
 
 #include "arming/analysis/block_screen.hpp"
@@ -34,6 +35,8 @@ struct Remedies {
   double max_miscounted_mw = 0;
   /// Bounds what an amendment adds, against the overload that the entry leaves without it.
   ReliefBound relief_bound;
+  /// No amendment takes a set's entry above this. It may be empty if no amendment is possible.
+  std::function<double(const ContingencySet&)> compute_max_shed_mw;
 };
 
 /// Runs the power flow of one set's entry, and amends the entry if it falls short. Holds scratch
@@ -43,22 +46,19 @@ class CaseVerifier {
   /// norms may be null. They make the check of a set faster.
   CaseVerifier(const DraftTable& table, Remedies remedies, const BlockNorms* norms = nullptr);
 
-  /// Returns whether the set is secure. No amendment takes the entry above max_shed_mw.
-  bool verify_case(const ContingencySet& contingencies, double max_shed_mw,
-                   VerificationResults& results);
+  /// Returns whether the set is secure.
+  bool verify_case(const ContingencySet& contingencies, VerificationResults& results);
   /// verify_case, unless that takes a linear program. It then returns false, and changes nothing.
-  bool verify_without_program(const ContingencySet& pair, double max_shed_mw,
-                              VerificationResults& results);
-  /// Gives a pair its kept amendment and returns true, if that secures it within max_shed_mw. The
-  /// relief lists may extend an explicit entry.
-  bool try_kept_amendment(const KeptAmendment& kept, double max_shed_mw,
-                          VerificationResults& results);
+  bool verify_without_program(const ContingencySet& pair, VerificationResults& results);
+  /// Gives a pair its kept amendment and returns true, if that secures it with an entry of at most
+  /// max_load_mw. The relief lists may extend an explicit entry.
+  bool try_kept_amendment(const KeptAmendment& kept, VerificationResults& results,
+                          double max_load_mw = HUGE_VAL);
   /// Leaves a pair insecure, with the partial relief of kept, which may be null.
-  void keep_insecure_pair(const ContingencySet& pair, const KeptAmendment* kept, double max_shed_mw,
+  void keep_insecure_pair(const ContingencySet& pair, const KeptAmendment* kept,
                           VerificationResults& results);
-  /// Gives a triple its kept amendment, within max_shed_mw, and completes its balance. Its flows
-  /// are not verified.
-  void restore_triple(const KeptAmendment& kept, double max_shed_mw, VerificationResults& results);
+  /// Gives a triple its kept amendment, and completes its balance. Its flows are not verified.
+  void restore_triple(const KeptAmendment& kept, VerificationResults& results);
 
   /// Whether the set's flows are secure with no amendment of its own.
   bool has_secure_flows(const ContingencySet& contingencies);
@@ -66,17 +66,19 @@ class CaseVerifier {
  private:
   /// Gives entry_ the members of the set's entry in the table.
   void start_entry(const ContingencySet& contingencies);
+  /// Of the present case. Most cases need no amendment, so it is computed on first use.
+  double get_max_shed_mw();
   /// Computes the effect of entry_ unless it has one.
   const Shed& get_shed();
   std::optional<Loading> find_overload(const Outage& outage);
   /// Adds the feeders of kept to the members of entry_. Returns nullopt, with some of them added,
-  /// if that adds none or exceeds max_shed_mw.
-  std::optional<Amendment> add_kept_members(const KeptAmendment& kept, double max_shed_mw);
+  /// if that adds none or exceeds get_max_shed_mw.
+  std::optional<Amendment> add_kept_members(const KeptAmendment& kept);
   bool is_unsecurable(const Outage& outage) const;
   /// With the members of entry_, with and without gains.
   bool is_entry_secure(const ContingencySet& contingencies);
   /// entry_ has the members of amendment, and is insecure. Returns whether it is then secure.
-  bool extend_explicit_entry(Amendment& amendment);
+  bool extend_explicit_entry(Amendment& amendment, double max_load_mw);
   bool secure_branches(const Outage& real_outage, const ContingencySet& contingencies,
                        VerificationResults& results);
   /// Adds the next feeders of the balance list until entry_ has DraftTable::compute_min_load_mw.
@@ -89,13 +91,15 @@ class CaseVerifier {
   /// Returns whether the lists secure the case.
   bool deepen_relief_lists(const Outage& outage, Loading overload, double max_shed_mw,
                            Amendment& amendment);
+  /// Whether the program that has aimed for the targets could succeed if it aimed for the limits.
+  bool is_shortfall_within_gaps(const ShedPlan& plan) const;
   /// The load up to which relief may take entry_, which has load_mw. It must follow find_overload.
   double compute_max_relieved_mw(double load_mw);
 
   const DraftTable& table_;
   Remedies remedies_;
   /// Of the present case.
-  double max_shed_mw_ = 0;
+  std::optional<double> max_shed_mw_;
   ContingencySet contingencies_;
   CaseEntry entry_;
   /// Whether the effect of entry_ is that of its members. Most cases need only the screen.

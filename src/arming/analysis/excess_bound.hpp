@@ -1,63 +1,109 @@
 #pragma once
 
-#include "arming/optimization/draft_table.hpp"
+// Bounds the load of the entry of up to three events by sums over its members and their pairs:
+//
+//   load <= the loads of the singles, less the two largest of their overlaps
+//           + the charges of the pairs' terms
+//           + if the balance has a remainder: that remainder, and by how much it can overshoot
+//
+//   remainder <= the members' losses, less their credits, + the credits that two members share
+//                - the headroom
+//
+// journal/excess-bound.md has the proof. The bound takes under a nanosecond for each set, and
+// leaves only those that are near their limit to their exact entry.
+
+#include "arming/analysis/shed_bounds.hpp"
 #include "arming/optimization/shed_limits.hpp"
 
 namespace ras {
 
-/// By how much the entry of a set exceeds its limit. The bound of shed_bounds.hpp clears most sets,
-/// and the others get their exact entry. Const methods may be called from several threads.
+enum class LimitKind : std::uint8_t {
+  /// The sum of the members' ShedLimits::caps_mw.
+  caps,
+  /// ShedLimits::compute_uncapped_shed_mw.
+  surplus,
+};
+
+/// The sets of the members first <= second <= third, for every third. A member's index is its ID
+/// plus 1. Index 0 is no member, so a pair has first = 0, and a single second = 0 too.
+struct SetRow {
+  std::uint32_t first = 0;
+  std::uint32_t second = 0;
+
+  ContingencySet make_set(std::uint32_t third) const;
+};
+
+/// By how much the entry of a set exceeds a limit. Const methods may be called from several
+/// threads.
 class ExcessBound {
  public:
   static constexpr double tolerance_mw = 1e-3;
 
-  /// One contingency's part of the bound.
-  struct Member {
-    /// With its units.
-    double loss_mw = 0;
-    double reserve_mw = 0;
-    double depth_mw = 0;
-    double relief_mw = 0;
-    bool can_repeat = false;
+  /// table and limits must outlive this. charges are those of the table's terms.
+  ExcessBound(const DraftTable& table, const ShedLimits& limits, const TermCharges& charges,
+              std::size_t thread_count);
 
-    /// The most that it adds to the load of a set.
-    double get_share_mw() const { return loss_mw + reserve_mw + relief_mw; }
-  };
-
-  /// table and limits must outlive this.
-  ExcessBound(const DraftTable& table, const ShedLimits& limits, std::size_t thread_count);
-
-  const std::vector<ContingencyId>& get_armed_ids() const { return armed_; }
-  const Member& get_member(ContingencyId id) const { return members_[id]; }
-  /// Call it after the contingency's single entry has changed.
+  const DraftTable& get_table() const { return table_; }
+  const ShedLimits& get_limits() const { return limits_; }
+  std::uint32_t get_index_count() const { return members_.size(); }
+  /// Call it after the contingency's single entry has changed. No pair may have a term or units.
   void update_member(ContingencyId id);
 
-  /// The pairs that had a term or units at the construction, in ascending order.
-  const std::vector<ContingencySet>& get_amended_pairs() const { return amended_pairs_; }
-  /// The most that those add to a load. Only if there is such a pair.
-  double get_charge_mw(ContingencyId row, ContingencyId column) const {
-    return pair_charges_mw_(row, column);
-  }
-  double find_max_charge_mw() const {
-    return amended_pairs_.empty() ? 0 : pair_charges_mw_.maxCoeff();
-  }
-
+  /// By index, for bound_row_mw: half of the most that any third member adds to its sets.
+  Eigen::ArrayXf compute_third_shares_mw(LimitKind kind) const;
+  /// An upper bound on every result of bound_excesses, in constant time.
+  float bound_row_mw(LimitKind kind, SetRow row, const Eigen::ArrayXf& third_shares_mw) const;
+  /// Sets excesses_mw from index row.second on to upper bounds on compute_excess_mw, and returns
+  /// the largest. They are minus infinity for a set with a member that is not armed, or that occurs
+  /// twice and is no loss of supply with a gain of at most 1.
+  float bound_excesses(LimitKind kind, SetRow row, Eigen::ArrayXf& excesses_mw) const;
   /// Not positive for a set within its limit. entry is scratch space.
-  double compute_excess_mw(const ContingencySet& set, CaseEntry& entry) const;
+  double compute_excess_mw(LimitKind kind, const ContingencySet& set, CaseEntry& entry) const;
 
  private:
-  void compute_pair_charges(std::size_t thread_count);
+  struct Credit {
+    std::uint32_t segment = 0;
+    /// In balance units. The reserve is the part that counts towards no loss.
+    float amount = 0;
+    float reserve = 0;
+  };
+
+  struct Member {
+    std::vector<Credit> credits;
+    bool is_armed = false;
+    bool can_repeat = true;
+  };
+
+  void describe_member(ContingencyId id);
+  /// Fills the column of the member, up to end_index.
+  void describe_pairs(ContingencyId id, std::uint32_t end_index);
+  double compute_lost_allowance_mw(ContingencyId id, ContingencyId other) const;
+  void add_pair_charge(ContingencyId first, ContingencyId second, double charge_mw);
   void charge_pair_units(ContingencyId first);
-  double bound_load_mw(const ContingencySet& set) const;
+  const Eigen::ArrayXf& get_shares_mw(LimitKind kind) const {
+    return kind == LimitKind::caps ? cap_shares_mw_ : surplus_shares_mw_;
+  }
+  /// The terms of the bound that do not depend on the third member.
+  struct RowTerms;
+  RowTerms sum_row_terms(LimitKind kind, SetRow row) const;
 
   const DraftTable& table_;
   const ShedLimits& limits_;
-  /// By contingency.
+  /// These are by index.
   std::vector<Member> members_;
-  std::vector<ContingencyId> armed_;
-  std::vector<ContingencySet> amended_pairs_;
-  /// Symmetric.
-  Eigen::ArrayXXf pair_charges_mw_;
+  /// The load of the single entry, less what the member adds to the limit.
+  Eigen::ArrayXf cap_shares_mw_;
+  Eigen::ArrayXf surplus_shares_mw_;
+  /// In balance units: the loss, with that of its units, less the credits that count towards it.
+  Eigen::ArrayXf uncredited_losses_;
+  /// The most by which the balance list can shed more than the remainder, beside this entry.
+  Eigen::ArrayXf overshoots_mw_;
+  /// These are symmetric. The load that both single entries have.
+  Eigen::ArrayXXf overlaps_mw_;
+  /// In balance units: the credits of both, which the balance counts once.
+  Eigen::ArrayXXf shared_credits_;
+  /// What the pair's terms and units add to a load, and what the pair takes from the limit.
+  Eigen::ArrayXXf charges_mw_;
 };
 
 }  // namespace ras

@@ -2,13 +2,9 @@
 
 #include <functional>
 
-#include "arming/optimization/draft_table.hpp"
-#include "arming/optimization/shed_limits.hpp"
+#include "arming/analysis/excess_bound.hpp"
 
 namespace ras {
-
-/// The search for one size ends once this many of its sets could not be reduced.
-inline constexpr std::size_t max_remaining_count = 1000;
 
 /// Reduces the singles or the pair terms of a set whose entry exceeds its limit by excess_mw.
 /// Returns false if it changes nothing.
@@ -16,25 +12,16 @@ using ReduceEntry = std::function<bool(const ContingencySet& contingencies, doub
 
 /// What the searches of one table have proved so far, and the work that they have left.
 struct ExcessProof {
-  /// A single entry as the searches saw it.
-  struct Single {
-    ContingencyRule rule;
-    RankSet members;
-  };
-
-  /// Checking one triple counts 1.
+  /// The exact entry of one triple counts 1.
   std::uint64_t remaining_work_count = UINT64_MAX;
   /// Up to this size, sets are kept within the surplus. It falls to 2 once the work has run out,
   /// and the storm budget must then bound the triples. Caps hold for triples in any case.
   std::uint32_t max_size = ContingencySet::max_size;
-  /// By contingency, or empty. While these are unchanged, each set of them that has no amended
-  /// pair is within its limit.
-  std::vector<std::optional<Single>> singles;
 };
 
 /// Calls reduce_entry for every set of up to proof.max_size armed events whose entry exceeds its
 /// limit, until none is left that it can reduce, and returns the others. A loss of supply can occur
-/// repeatedly in a set, unless it has a gain above 1. The terms of triples are left out. The result
+/// repeatedly in a set, unless it has a gain above 1. No pair may have a term or units. The result
 /// does not depend on thread_count.
 std::vector<ContingencySet> reduce_excessive_entries(const DraftTable& table,
                                                      const ShedLimits& limits,
@@ -42,14 +29,15 @@ std::vector<ContingencySet> reduce_excessive_entries(const DraftTable& table,
                                                      const ReduceEntry& reduce_entry,
                                                      ExcessProof& proof);
 
-/// The same if reduce_entry only removes terms of pairs, which raises no other entry.
+/// The same if reduce_entry only removes terms or units of pairs. It is one pass, since no other
+/// entry rises. The terms of triples are left out.
 void reduce_excessive_terms(const DraftTable& table, const ShedLimits& limits,
                             std::size_t thread_count, const ReduceEntry& reduce_entry,
                             ExcessProof& proof);
 
-/// The largest size, up to proof.max_size, to which the work proves every set within the limits.
-/// Those may be lower than the limits of the earlier searches.
-std::uint32_t find_max_proved_size(const DraftTable& table, const ShedLimits& limits,
-                                   std::size_t thread_count, const ExcessProof& proof);
+/// The largest size, up to proof.max_size, to which the work proves every set within the surplus of
+/// bound. That may be lower than in the earlier searches.
+std::uint32_t find_max_proved_size(const ExcessBound& bound, std::size_t thread_count,
+                                   const ExcessProof& proof);
 
 }  // namespace ras

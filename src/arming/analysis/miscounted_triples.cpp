@@ -39,43 +39,62 @@ class MiscountSearch {
         table_.get_amended_load_mw(pair) <= max_miscounted_mw_) {
       return;
     }
-    table_.compute_members(pair, entry_);
-    RankSet added = entry_.shed.members;
-    for (const ContingencyId id : pair) {
-      added.erase_all(table_.get_singles()[id].shed.members);
-    }
-    const std::vector<Rank> added_ranks = added.list_ranks();
-    std::vector<double> sums_mw = {0};
-    for (const Rank rank : added_ranks) {
-      sums_mw.push_back(sums_mw.back() + order.feeders[rank].load_mw);
-    }
     const double unamended_mw = table_.compute_unamended_load_mw(pair);
-    if (sums_mw.back() <= max_miscounted_mw_ ||
-        table_.get_amended_load_mw(pair) - max_miscounted_mw_ <= unamended_mw) {
+    if (table_.get_amended_load_mw(pair) - max_miscounted_mw_ <= unamended_mw) {
       return;
     }
-    // The prefix that the pair sheds by itself is in no term's load.
-    const std::size_t own_depth = table_.compute_balance_depth(pair);
+    list_term_members(pair);
+    if (sums_mw_.back() <= max_miscounted_mw_) {
+      return;
+    }
     const auto sum_below = [&](std::size_t depth) {
-      return sums_mw[std::ranges::lower_bound(added_ranks, depth) - added_ranks.begin()];
+      return sums_mw_[std::ranges::lower_bound(added_ranks_, depth) - added_ranks_.begin()];
+    };
+    const auto sum_selected = [&](std::uint64_t level) {
+      return sums_mw_[std::ranges::partition_point(added_ranks_,
+                                                   [&](Rank rank) {
+                                                     return rank < order.available_count &&
+                                                            order.thresholds[rank] < level;
+                                                   }) -
+                      added_ranks_.begin()];
     };
     for (const ContingencyId id : thirds_) {
       if (pair_loss + losses_[id] <= headroom) {
         return;
       }
+      const ContingencySet triple = {pair[0], pair[1], id};
       const std::uint64_t max_level = pair_loss + losses_[id] - headroom + reserves_[pair[0]] +
                                       reserves_[pair[1]] + reserves_[id];
-      const double max_overlap_mw =
-          sum_below(std::max(own_depth, order.get_depth(max_level))) - sum_below(own_depth) +
-          order.compute_shared_load_mw(added, table_.get_singles()[id].shed.members);
-      if (id != pair[0] && id != pair[1] && max_overlap_mw > max_miscounted_mw_ &&
-          is_miscounted(pair, unamended_mw, {pair[0], pair[1], id})) {
-        triples.push_back({pair[0], pair[1], id});
+      const double free_mw =
+          max_miscounted_mw_ -
+          order.compute_shared_load_mw(added_, table_.get_singles()[id].shed.members);
+      if (id != pair[0] && id != pair[1] && sum_selected(max_level) > free_mw &&
+          (free_mw < 0 || sum_below(table_.compute_balance_depth(triple)) > free_mw) &&
+          is_miscounted(pair, unamended_mw, triple)) {
+        triples.push_back(triple);
       }
     }
   }
 
  private:
+  /// Computes entry_, and the feeders that only the pair's terms select.
+  void list_term_members(const ContingencySet& pair) {
+    table_.compute_members(pair, entry_);
+    RankSet& unamended = triple_entry_.shed.members;
+    unamended.clear();
+    table_.insert_unamended_members(pair, unamended);
+    added_ = entry_.shed.members;
+    added_.erase_all(unamended);
+    added_ranks_ = added_.list_ranks();
+    // A set that is built again has no empty word to visit.
+    added_.clear();
+    sums_mw_ = {0};
+    for (const Rank rank : added_ranks_) {
+      added_.insert(rank);
+      sums_mw_.push_back(sums_mw_.back() + table_.get_order().feeders[rank].load_mw);
+    }
+  }
+
   /// By the part of DraftTable::compute_min_load_mw that is for this pair, whose entry is entry_.
   bool is_miscounted(const ContingencySet& pair, double unamended_mw,
                      const ContingencySet& triple) {
@@ -103,6 +122,10 @@ class MiscountSearch {
   double max_miscounted_mw_;
   CaseEntry entry_;
   CaseEntry triple_entry_;
+  /// From list_term_members. The sums are the loads of the prefixes of the ranks.
+  RankSet added_;
+  std::vector<Rank> added_ranks_;
+  std::vector<double> sums_mw_;
   /// By contingency, in balance units.
   std::vector<std::uint64_t> losses_;
   std::vector<std::uint64_t> reserves_;

@@ -82,9 +82,8 @@ std::vector<double> compute_constraint_charges_mw(const DraftTable& table,
 
 }  // namespace
 
-std::vector<std::vector<double>> compute_term_charges_mw(const DraftTable& table,
-                                                         std::size_t thread_count) {
-  std::vector<std::vector<double>> charges_mw(table.get_constraints().size());
+TermCharges compute_term_charges_mw(const DraftTable& table, std::size_t thread_count) {
+  TermCharges charges_mw(table.get_constraints().size());
   run_parallel_for(charges_mw.size(), thread_count, [&](std::size_t index) {
     charges_mw[index] = compute_constraint_charges_mw(table, table.get_constraints()[index]);
   });

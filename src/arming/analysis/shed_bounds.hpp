@@ -22,7 +22,7 @@ SingleBound bound_single(const ShedOrder& order, const RankSet& members, std::ui
 
 /// By constraint and term. The load that a constraint adds to the single entries is at most the sum
 /// over its active terms.
-std::vector<std::vector<double>> compute_term_charges_mw(const DraftTable& table,
-                                                         std::size_t thread_count);
+using TermCharges = std::vector<std::vector<double>>;
+TermCharges compute_term_charges_mw(const DraftTable& table, std::size_t thread_count);
 
 }  // namespace ras

@@ -14,7 +14,6 @@
 #include "arming/planning/combinations.hpp"
 #include "arming/planning/single_planner.hpp"
 #include "arming/planning/storm_budget.hpp"
-#include "arming/planning/surplus_margins.hpp"
 #include "arming/reporting/generator_advice.hpp"
 #include "arming/reporting/table_export.hpp"
 #include "arming/reporting/table_report.hpp"
@@ -167,16 +166,11 @@ class TableCalculation {
 
     mark_phase_end("other_sets");
     CommonSection& common = computed.table.common = draft.get_common();
-    SurplusMargins margins;
     run_concurrently(
         options_.thread_count,
-        {[&] { margins = compute_margins(draft, proof); },
-         [&] {
-           add_storm_budget(draft, limits_, safe_surplus_mw_, proof, options_.thread_count, common);
-         },
+        {[&] { add_storm_budget(draft, limits_, safe_surplus_mw_, proof, options_, common); },
          [&] { export_table(draft, options_.thread_count, computed); },
          [&] { details.cascade_limits = balance_.compute_cascade_limits(order.available_mw); }});
-    common.storm.margins = std::move(margins);
     mark_phase_end("budget_and_export");
     if (options_.uses_level_1_rule()) {
       add_signed_balance(model_, settings_, order, balance_, limits_, computed.table.common);
@@ -227,19 +221,6 @@ class TableCalculation {
   }
 
  private:
-  SurplusMargins compute_margins(const DraftTable& draft, ExcessProof proof) const {
-    if (options_.format_level < FormatLevel::level_2 || !options_.includes_combinations) {
-      return {};
-    }
-    // The triples' margins can take a third of the time, and the storm budget does without them.
-    if (options_.overdue_token.stop_requested()) {
-      proof.remaining_work_count = 0;
-    }
-    ShedLimits present_limits = limits_;
-    present_limits.surplus_mw = safe_surplus_mw_;
-    return compute_surplus_margins(draft, present_limits, proof, options_.thread_count);
-  }
-
   /// The units of a kept entry are a candidate too.
   UnitCandidates list_candidates() const {
     UnitCandidates candidates =

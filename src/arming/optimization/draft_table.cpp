@@ -177,23 +177,24 @@ void DraftTable::list_corrections(const ContingencySet& contingencies, const Ran
   corrections.clear();
   members.visit_words([&](std::size_t index, std::uint64_t word) {
     std::uint64_t counted = 0;
-    std::uint64_t repeated = 0;
+    std::uint64_t twice = 0;
+    std::uint64_t thrice = 0;
     for (const ContingencyId contingency : contingencies) {
       const std::uint64_t single = singles_[contingency].shed.members.get_word(index);
-      repeated |= counted & single;
+      thrice |= twice & single;
+      twice |= counted & single;
       counted |= single;
     }
-    for (word = (word & ~counted) | repeated; word != 0; word &= word - 1) {
-      const auto rank = static_cast<Rank>(index * RankSet::word_size + std::countr_zero(word));
-      const auto count = std::ranges::count_if(contingencies, [&](ContingencyId id) {
-        return singles_[id].shed.members.contains(rank);
-      });
-      const RankedFeeder& feeder = order_.feeders[rank];
-      if (corrections.empty() || corrections.back().bus != feeder.bus) {
-        corrections.push_back({feeder.bus, 0});
+    const std::uint64_t breaks = (twice ^ twice << 1) | (thrice ^ thrice << 1);
+    order_.visit_bus_runs(index, (word & ~counted) | twice, breaks, [&](Rank rank, double load_mw) {
+      const std::size_t bit = rank % RankSet::word_size;
+      const std::uint64_t count = (counted >> bit & 1) + (twice >> bit & 1) + (thrice >> bit & 1);
+      if (const BusIndex bus = order_.feeders[rank].bus;
+          corrections.empty() || corrections.back().bus != bus) {
+        corrections.push_back({bus, 0});
       }
-      corrections.back().power_mw += static_cast<double>(1 - count) * feeder.load_mw;
-    }
+      corrections.back().power_mw += (1 - double(count)) * load_mw;
+    });
   });
 }
 

@@ -16,6 +16,9 @@ constexpr std::size_t max_list_size = 400;
 constexpr double max_relief_fraction = 1.5;
 /// The unit of a threshold, as a fraction of the branch's limit.
 constexpr double unit_fraction = 0.005;
+/// A previous threshold stays while it is within one unit plus this share of the new one. Drift
+/// changes the loads by less.
+constexpr double threshold_tolerance = 0.03;
 
 }  // namespace
 
@@ -58,8 +61,42 @@ const DraftConstraint* ReliefLists::find_list(const ReliefListKey& key) {
   lock.unlock();
   std::call_once(slot.build_flag, [&] {
     slot.list = build_list(key, {*row, key.is_forward ? 1.0F : -1.0F});
+    apply_previous_thresholds(slot.list);
+    slot.thresholds.reserve(slot.list.ranks.size());
+    for (std::size_t index = 0; index < slot.list.ranks.size(); ++index) {
+      slot.thresholds.emplace_back(order_.feeders[slot.list.ranks[index]].feeder,
+                                   slot.list.thresholds[index]);
+    }
+    std::ranges::sort(slot.thresholds);
   });
   return &slot.list;
+}
+
+void ReliefLists::apply_previous_thresholds(DraftConstraint& list) const {
+  if (previous_ == nullptr || !previous_->contains(list.key)) {
+    return;
+  }
+  const auto& previous = previous_->at(list.key);
+  for (std::size_t index = 1; index < list.ranks.size(); ++index) {
+    const FeederId feeder = order_.feeders[list.ranks[index]].feeder;
+    const auto found = std::ranges::lower_bound(previous, std::pair(feeder, 0U));
+    std::uint32_t& threshold = list.thresholds[index];
+    if (found != previous.end() && found->first == feeder &&
+        std::abs(double(found->second) - threshold) <= 1 + threshold_tolerance * threshold) {
+      threshold = found->second;
+    }
+    threshold = std::max(threshold, list.thresholds[index - 1]);
+  }
+}
+
+ListThresholds ReliefLists::take_thresholds() {
+  ListThresholds thresholds;
+  for (Shard& shard : shards_) {
+    for (auto& [key, slot] : shard.slots) {
+      thresholds[key] = std::move(slot.thresholds);
+    }
+  }
+  return thresholds;
 }
 
 DraftConstraint ReliefLists::build_list(const ReliefListKey& key, const Loading& loading) const {

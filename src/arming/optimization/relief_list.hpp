@@ -51,10 +51,17 @@ class ReliefLists {
   /// Null if the key's branch is not monitored.
   const DraftConstraint* find_list(const ReliefListKey& key);
 
+  /// A list then has these thresholds where they are close to its own. It must precede the first
+  /// find_list, and thresholds must outlive this.
+  void set_previous_thresholds(const ListThresholds& thresholds) { previous_ = &thresholds; }
+  /// Those of the lists that have been built. No other thread may use this object meanwhile.
+  ListThresholds take_thresholds();
+
  private:
   struct Slot {
     std::once_flag build_flag;
     DraftConstraint list;
+    ListThresholds::mapped_type thresholds;
   };
 
   struct Shard {
@@ -63,10 +70,12 @@ class ReliefLists {
   };
 
   DraftConstraint build_list(const ReliefListKey& key, const Loading& loading) const;
+  void apply_previous_thresholds(DraftConstraint& list) const;
 
   const OutageModel& outages_;
   const ShedOrder& order_;
   const std::vector<SingleEntry>& singles_;
+  const ListThresholds* previous_ = nullptr;
   /// By dominant contingency.
   std::vector<Shard> shards_;
 };

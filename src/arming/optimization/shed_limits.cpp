@@ -15,35 +15,6 @@ ContingencySet remove_member(const ContingencySet& contingencies, ContingencyId 
   return rest;
 }
 
-double compute_uncapped_shed_mw(const ShedLimits& limits, const ContingencySet& contingencies,
-                                double reserved_mw) {
-  double loss_mw = 0;
-  double allowed_mw =
-      limits.surplus_mw - reserved_mw + limits.compute_unit_allowance_mw(contingencies);
-  double import_mw = 0;
-  for (const ContingencyId id : contingencies) {
-    for (const ContingencyId line : contingencies) {
-      // The two are one loss, and the entry rule sheds for the larger.
-      if (limits.radial_lines.is_radial(line) && limits.radial_lines.is_behind(id, line)) {
-        return std::max(
-            compute_uncapped_shed_mw(limits, remove_member(contingencies, id), reserved_mw),
-            compute_uncapped_shed_mw(limits, remove_member(contingencies, line), reserved_mw));
-      }
-    }
-    loss_mw += limits.losses_mw[id];
-    allowed_mw += limits.allowances_mw[id];
-    for (const LoadCut& cut : limits.cuts[id]) {
-      import_mw +=
-          cut.lines.is_subset_of({contingencies.begin(), contingencies.end()}) ? cut.import_mw : 0;
-    }
-  }
-  if (const UnitTrips* const trips = limits.unit_trips) {
-    loss_mw += std::max(0.0, trips->sum_output_mw(trips->list_added(contingencies)) - reserved_mw);
-  }
-  return std::max(loss_mw,
-                  allowed_mw - std::min(import_mw, ShedLimits::max_cut_share * limits.surplus_mw));
-}
-
 /// An unmeasured unit's loss_mw is a high estimate, which would hide a surplus.
 double estimate_least_loss_mw(const GridSnapshot& snapshot, const Contingency& contingency,
                               double loss_mw) {
@@ -76,13 +47,44 @@ double ShedLimits::compute_unit_allowance_mw(const ContingencySet& contingencies
   return unit_trips == nullptr ? 0 : compute_allowance_mw(unit_trips->list_added(contingencies));
 }
 
-double ShedLimits::compute_max_shed_mw(const ContingencySet& contingencies,
-                                       double reserved_mw) const {
+double ShedLimits::compute_uncapped_shed_mw(const ContingencySet& contingencies,
+                                            double reserved_mw) const {
+  double loss_mw = 0;
+  double allowed_mw = surplus_mw - reserved_mw + compute_unit_allowance_mw(contingencies);
+  double import_mw = 0;
+  for (const ContingencyId id : contingencies) {
+    for (const ContingencyId line : contingencies) {
+      // The two are one loss, and the entry rule sheds for the larger.
+      if (radial_lines.is_radial(line) && radial_lines.is_behind(id, line)) {
+        return std::max(compute_uncapped_shed_mw(remove_member(contingencies, id), reserved_mw),
+                        compute_uncapped_shed_mw(remove_member(contingencies, line), reserved_mw));
+      }
+    }
+    loss_mw += losses_mw[id];
+    allowed_mw += allowances_mw[id];
+    for (const LoadCut& cut : cuts[id]) {
+      import_mw +=
+          cut.lines.is_subset_of({contingencies.begin(), contingencies.end()}) ? cut.import_mw : 0;
+    }
+  }
+  if (unit_trips != nullptr) {
+    loss_mw += std::max(
+        0.0, unit_trips->sum_output_mw(unit_trips->list_added(contingencies)) - reserved_mw);
+  }
+  return std::max(loss_mw, allowed_mw - std::min(import_mw, max_cut_share * surplus_mw));
+}
+
+double ShedLimits::sum_caps_mw(const ContingencySet& contingencies) const {
   double cap_mw = 0;
   for (const ContingencyId id : contingencies) {
     cap_mw += caps_mw[id];
   }
-  return std::min(cap_mw, compute_uncapped_shed_mw(*this, contingencies, reserved_mw));
+  return cap_mw;
+}
+
+double ShedLimits::compute_max_shed_mw(const ContingencySet& contingencies,
+                                       double reserved_mw) const {
+  return std::min(sum_caps_mw(contingencies), compute_uncapped_shed_mw(contingencies, reserved_mw));
 }
 
 // The safe surplus grows with the inertia, the governors' gain and the damping, and in proportion

@@ -44,7 +44,10 @@ struct ShedLimits {
   double compute_allowance_mw(const AvailableUnit& unit) const;
   double compute_unit_allowance_mw(const ContingencySet& contingencies) const;
   double compute_allowance_mw(const UnitIndices& units) const;
-  /// Leaves reserved_mw of the surplus unused.
+  double sum_caps_mw(const ContingencySet& contingencies) const;
+  /// These two leave reserved_mw of the surplus unused. The second is within the caps too.
+  double compute_uncapped_shed_mw(const ContingencySet& contingencies,
+                                  double reserved_mw = 0) const;
   double compute_max_shed_mw(const ContingencySet& contingencies, double reserved_mw = 0) const;
 };
 

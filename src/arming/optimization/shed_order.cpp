@@ -176,13 +176,13 @@ std::uint32_t ShedOrder::round_down_to_units(double power_mw) const {
 void ShedOrder::list_shed_loads(const RankSet& members, std::vector<ShedLoad>& loads) const {
   loads.clear();
   members.visit_words([&](std::size_t index, std::uint64_t word) {
-    for (; word != 0; word &= word - 1) {
-      const RankedFeeder& feeder = feeders[index * RankSet::word_size + std::countr_zero(word)];
+    visit_bus_runs(index, word, 0, [&](Rank rank, double load_mw) {
+      const RankedFeeder& feeder = feeders[rank];
       if (loads.empty() || loads.back().bus != feeder.bus) {
         loads.push_back({feeder.bus, feeder.zone});
       }
-      loads.back().load_mw += feeder.load_mw;
-    }
+      loads.back().load_mw += float(load_mw);
+    });
   });
 }
 
@@ -251,7 +251,11 @@ ShedOrder make_shed_order(const GridModel& model, const OutageModel& outages,
   std::ranges::copy(std::views::values(credited), std::back_inserter(order.feeders));
 
   order.ranks.resize(model.feeders.size());
+  order.bus_starts = RankSet(order.feeders.size());
   for (Rank rank = 0; rank < order.feeders.size(); ++rank) {
+    if (rank > 0 && order.feeders[rank].bus != order.feeders[rank - 1].bus) {
+      order.bus_starts.insert(rank);
+    }
     order.ranks[order.feeders[rank].feeder] = rank;
     const double load_mw = order.feeders[rank].load_mw;
     order.cumulative_mw.push_back(order.cumulative_mw.back() + load_mw);

@@ -75,6 +75,8 @@ struct ShedOrder {
   std::vector<std::uint32_t> segment_sizes;
   /// By rank, and one more for the end: the load of all lower ranks.
   std::vector<double> cumulative_mw = {0};
+  /// The ranks whose bus differs from that of the previous rank.
+  RankSet bus_starts;
   /// The most by which the load that a balance level selects can exceed that level.
   double max_overshoot_mw = 0;
   /// A feeder is armed for a branch only if it relieves it by this fraction of its load.
@@ -95,6 +97,20 @@ struct ShedOrder {
   std::uint32_t round_down_to_units(double power_mw) const;
   /// Replaces loads with those of the members. Consecutive ranks at one bus are merged.
   void list_shed_loads(const RankSet& members, std::vector<ShedLoad>& loads) const;
+  /// Calls function(first_rank, load_mw) for each run of consecutive ranks at one bus, in ascending
+  /// order. word has the ranks of RankSet::get_word(index). A run also starts at each bit of
+  /// breaks.
+  void visit_bus_runs(std::size_t index, std::uint64_t word, std::uint64_t breaks,
+                      const auto& function) const {
+    breaks |= bus_starts.get_word(index);
+    std::uint64_t lasts = word & (~(word >> 1) | breaks >> 1);
+    const std::size_t offset = index * RankSet::word_size;
+    for (std::uint64_t firsts = word & (~(word << 1) | breaks); firsts != 0;
+         firsts &= firsts - 1, lasts &= lasts - 1) {
+      const auto first = static_cast<Rank>(offset + std::countr_zero(firsts));
+      function(first, cumulative_mw[offset + std::countr_zero(lasts) + 1] - cumulative_mw[first]);
+    }
+  }
   /// How many ranks a balance level selects.
   std::size_t get_depth(std::uint64_t level) const;
 };

@@ -139,10 +139,13 @@ std::size_t get_review_round(TimePoint snapshot_time) {
   return std::size_t(snapshot_time.time_since_epoch() / timing::table_period) / review_period_count;
 }
 
+bool is_fully_reviewed(std::size_t contingency_count) {
+  return contingency_count <= max_fully_reviewed_count;
+}
+
 bool is_review_due(TimePoint snapshot_time, std::size_t contingency_count, std::size_t index) {
   const auto period = std::size_t(snapshot_time.time_since_epoch() / timing::table_period);
-  return contingency_count <= max_fully_reviewed_count ||
-         (period + index) % review_period_count == 0;
+  return is_fully_reviewed(contingency_count) || (period + index) % review_period_count == 0;
 }
 
 }  // namespace ras

@@ -55,6 +55,9 @@ struct ReliefListKey {
   auto operator<=>(const ReliefListKey&) const = default;
 };
 
+/// For each relief list, its feeders in ascending order, with their thresholds.
+using ListThresholds = std::map<ReliefListKey, std::vector<std::pair<FeederId, std::uint32_t>>>;
+
 struct KeptLevel {
   ReliefListKey list;
   std::uint32_t level = 0;
@@ -100,6 +103,10 @@ struct TablePlan {
   std::vector<KeptAmendment> pair_amendments;
   std::vector<ContingencySet> insecure_pairs;
   PairUnitSets pair_units;
+  /// The successor repeats these values while they are close to its own, so that its table differs
+  /// in fewer bytes.
+  ListThresholds list_thresholds;
+  std::vector<Term> storm_terms;
   /// Null unless this table has started a search for triples.
   std::shared_ptr<const TriplePlan> triples;
   /// Whether the table has finished none.
@@ -121,6 +128,8 @@ TablePlan extract_single_plan(const ComputedTable& computed, Settings settings);
 /// with units. It also sets defers_triples.
 void extract_pair_plan(const ComputedTable& computed, TablePlan& plan);
 
+/// Whether the grid is so small that every table reviews every entry.
+bool is_fully_reviewed(std::size_t contingency_count);
 /// Whether the table of this snapshot compares an entry with a new plan. Each entry has its turn
 /// within seven table periods, and on a small grid in every one.
 bool is_review_due(TimePoint snapshot_time, std::size_t contingency_count, std::size_t index);

@@ -24,6 +24,7 @@ struct Batching {
 constexpr Batching mixed_batching = {4, 1024};
 /// For cases that take no linear program, and for cases that all do.
 constexpr Batching screen_batching = {256, 256};
+constexpr Batching restore_batching = {32, 2048};
 constexpr Batching program_batching = {1, 512};
 constexpr std::size_t first_members_per_tile = 16;
 
@@ -93,14 +94,21 @@ class CombinationSearch {
   }
 
   void run(ExcessProof& proof) {
+    if (kept_.plan != nullptr && !is_fully_reviewed(table_.get_singles().size())) {
+      table_.get_relief_lists().set_previous_thresholds(kept_.plan->list_thresholds);
+      amendments_.reserve(kept_.plan->pair_amendments.size() * 5 / 4);
+    }
     std::vector<ContingencySet> pairs = list_dependent_pairs();
     mark_phase_end("pair_filter");
     secure_pairs(pairs);
     mark_phase_end("pair_programs");
-    sort_pairs(pairs);
-    if (pair_units_ != nullptr) {
-      pair_units_->arm_pairs(summary_.insecure_cases, options_, kept_);
-    }
+    run_concurrently(thread_count_, {[&] { sort_pairs(pairs); },
+                                     [&] {
+                                       if (pair_units_ != nullptr) {
+                                         pair_units_->arm_pairs(summary_.insecure_cases, options_,
+                                                                kept_);
+                                       }
+                                     }});
     mark_phase_end("pair_units");
     reduce_pair_terms(proof);
     mark_phase_end("pair_excess");
@@ -118,6 +126,7 @@ class CombinationSearch {
     mark_phase_end("triples");
     if (options_.next_plan != nullptr) {
       options_.next_plan->defers_triples = !has_triples;
+      options_.next_plan->list_thresholds = table_.get_relief_lists().take_thresholds();
     }
     summary_.max_verified_size = has_triples ? 3 : 2;
     if (pair_units_ != nullptr) {
@@ -134,8 +143,7 @@ class CombinationSearch {
 
   /// The linear programs come last and in order of need, so an overdue table omits the least.
   void secure_pairs(std::span<const ContingencySet> pairs) {
-    const KeptPairs kept(table_, kept_,
-                         [&](const ContingencySet& pair) { return compute_max_shed_mw(pair); });
+    const KeptPairs kept(table_, kept_);
     process_cases(pairs, screen_batching, [&](auto& verifier, const auto& pair, auto& results) {
       kept.check_pair(verifier, pair, results);
     });
@@ -149,14 +157,14 @@ class CombinationSearch {
                   });
     process_cases(failed_pairs_, program_batching,
                   [&](auto& verifier, const auto& pair, auto& results) {
-                    verifier.verify_case(pair, compute_max_shed_mw(pair), results);
+                    verifier.verify_case(pair, results);
                   });
     process_cases(due_pairs, program_batching,
                   [&](auto& verifier, const auto& pair, auto& results) {
                     if (options_.overdue_token.stop_requested() || !can_optimize()) {
                       kept.keep_pair(verifier, pair, results);
                     } else {
-                      verifier.verify_case(pair, compute_max_shed_mw(pair), results);
+                      verifier.verify_case(pair, results);
                     }
                   });
   }
@@ -284,7 +292,7 @@ class CombinationSearch {
         triples, mixed_batching,
         [&](CaseVerifier& verifier, const ContingencySet& triple, VerificationResults& results) {
           if (!options_.overdue_token.stop_requested() && !verifier.has_secure_flows(triple)) {
-            verifier.verify_case(triple, compute_max_shed_mw(triple), results);
+            verifier.verify_case(triple, results);
           }
         });
     if (options_.next_plan != nullptr) {
@@ -335,6 +343,7 @@ class CombinationSearch {
     };
     std::ranges::copy_if(kept.insecure_cases, std::back_inserter(summary_.insecure_cases), is_kept);
     std::vector<ContingencySet> restored;
+    restored.reserve(kept.amendments.size());
     for (const KeptAmendment& amendment : kept.amendments) {
       if (is_kept(amendment.contingencies) && table_.can_have_terms(amendment.contingencies)) {
         restored.push_back(amendment.contingencies);
@@ -348,10 +357,9 @@ class CombinationSearch {
     // The search that found them has applied the budgets.
     amendment_budget_ = SIZE_MAX - max_amendment_overrun;
     process_cases(
-        restored, screen_batching,
+        restored, restore_batching,
         [&](CaseVerifier& verifier, const ContingencySet& triple, VerificationResults& results) {
-          verifier.restore_triple(*find_amendment(kept.amendments, triple),
-                                  compute_max_shed_mw(triple), results);
+          verifier.restore_triple(*find_amendment(kept.amendments, triple), results);
         },
         true);
   }
@@ -385,7 +393,7 @@ class CombinationSearch {
       return false;
     }
     VerificationResults results;
-    CaseVerifier(table_, {}).verify_case(pair, 0, results);
+    CaseVerifier(table_, {}).verify_case(pair, results);
     apply_results(results);
     return true;
   }
@@ -413,7 +421,7 @@ class CombinationSearch {
     process_cases(
         cases, mixed_batching,
         [&](CaseVerifier& verifier, const ContingencySet& set, VerificationResults& results) {
-          verifier.verify_case(set, compute_max_shed_mw(set), results);
+          verifier.verify_case(set, results);
         },
         is_balance_only);
   }
@@ -431,7 +439,10 @@ class CombinationSearch {
                                  .overdue_token = options_.overdue_token,
                                  .is_balance_only = is_balance_only,
                                  .max_miscounted_mw = limits_.max_miscounted_mw,
-                                 .relief_bound = limits_.relief_bound};
+                                 .relief_bound = limits_.relief_bound,
+                                 .compute_max_shed_mw = [this](const ContingencySet& set) {
+                                   return compute_max_shed_mw(set);
+                                 }};
       std::vector<VerificationResults> tasks((batch.size() + cases_per_task - 1) / cases_per_task);
       run_parallel_chunks(batch.size(), cases_per_task, thread_count_,
                           [&, verifier = CaseVerifier(table_, remedies, &norms_)](
@@ -593,22 +604,30 @@ VerificationSummary secure_table(const GridModel& model, DraftTable& table,
                                  PairUnitPlanner* pair_units, ExcessProof& proof) {
   // A set is alarmed already if a member is insecure, or needs a shed and is not armed.
   VerificationSummary summary;
-  VerificationResults results;
   std::vector<ContingencyId> participants;
-  CaseVerifier verifier(table, {});
+  std::vector<std::uint8_t> is_secure(model.contingencies.size());
+  run_parallel_for(is_secure.size(), options.thread_count,
+                   [&, verifier = CaseVerifier(table, {})](ContingencyId id) mutable {
+                     VerificationResults results;
+                     is_secure[id] = table.get_common().contingencies[id].state !=
+                                                 ContingencyState::out_of_service &&
+                                             verifier.verify_case({id}, results)
+                                         ? 1
+                                         : 0;
+                   });
   for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
     const ContingencyState state = table.get_common().contingencies[id].state;
     if (state == ContingencyState::out_of_service) {
       continue;
     }
     ++summary.case_count;
-    if (verifier.verify_case({id}, 0, results) &&
-        (state == ContingencyState::armed || has_empty_entry(table, id)) &&
-        !std::ranges::binary_search(unbalanced_cases, ContingencySet{id})) {
+    if (is_secure[id] == 0) {
+      summary.insecure_cases.push_back({id});
+    } else if ((state == ContingencyState::armed || has_empty_entry(table, id)) &&
+               !std::ranges::binary_search(unbalanced_cases, ContingencySet{id})) {
       participants.push_back(id);
     }
   }
-  summary.insecure_cases = std::move(results.insecure_cases);
   if (options.includes_combinations) {
     summary.max_verified_size = ContingencySet::max_size;
     if (participants.size() > 1) {

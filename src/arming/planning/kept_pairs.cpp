@@ -1,6 +1,26 @@
 #include "arming/planning/kept_pairs.hpp"
 
 namespace ras {
+namespace {
+
+/// A review leaves a secure amendment as it is while the entry is within this multiple of a new
+/// one. Each change is sent to every field node.
+constexpr double max_kept_load_ratio = 1.03;
+
+/// Replaces the last amendment of results, which is the new one for the pair of kept.
+void prefer_kept_amendment(CaseVerifier& verifier, const KeptAmendment& kept,
+                           VerificationResults& results) {
+  const Amendment& reviewed = results.amendments.back();
+  const auto is_same_level = [](const KeptLevel& level, const ListWeight& weight) {
+    return level.list == weight.list->key && level.level == weight.level;
+  };
+  if (!std::ranges::equal(kept.levels, reviewed.weights, is_same_level) &&
+      verifier.try_kept_amendment(kept, results, max_kept_load_ratio * reviewed.load_mw)) {
+    results.amendments.erase(results.amendments.end() - 2);
+  }
+}
+
+}  // namespace
 
 const KeptAmendment* find_amendment(std::span<const KeptAmendment> amendments,
                                     const ContingencySet& set) {
@@ -8,11 +28,9 @@ const KeptAmendment* find_amendment(std::span<const KeptAmendment> amendments,
   return found != amendments.end() && found->contingencies == set ? &*found : nullptr;
 }
 
-KeptPairs::KeptPairs(const DraftTable& table, const KeptSingles& kept,
-                     ComputeMaxShed compute_max_shed_mw)
+KeptPairs::KeptPairs(const DraftTable& table, const KeptSingles& kept)
     : table_(table),
       kept_(kept),
-      compute_max_shed_mw_(std::move(compute_max_shed_mw)),
       amended_pairs_(table.get_singles().size()),
       insecure_pairs_(table.get_singles().size()) {
   if (kept.plan == nullptr) {
@@ -42,25 +60,26 @@ void KeptPairs::check_pair(CaseVerifier& verifier, const ContingencySet& pair,
   const KeptAmendment* const amendment = find_pair_amendment(pair);
   const bool was_insecure = insecure_pairs_.contains(pair[0], pair[1]);
   const bool was_amended = amendment != nullptr || was_insecure;
-  if (!was_amended && verifier.has_secure_flows(pair)) {
-    return;
-  }
-  const double max_shed_mw = compute_max_shed_mw_(pair);
   const auto& singles = table_.get_singles();
   const bool is_unreviewed = was_amended && singles[pair[0]].is_kept && singles[pair[1]].is_kept &&
                              !is_review_due(kept_.snapshot_time, singles.size(), pair[0] + pair[1]);
   if (is_unreviewed && was_insecure && kept_.is_steady) {
-    return verifier.keep_insecure_pair(pair, amendment, max_shed_mw, results);
+    return verifier.keep_insecure_pair(pair, amendment, results);
   }
-  if ((is_unreviewed && !was_insecure &&
-       verifier.try_kept_amendment(*amendment, max_shed_mw, results)) ||
-      verifier.verify_without_program(pair, max_shed_mw, results)) {
+  if (is_unreviewed && !was_insecure && verifier.try_kept_amendment(*amendment, results)) {
+    return;
+  }
+  const std::size_t amendment_count = results.amendments.size();
+  if (verifier.verify_without_program(pair, results)) {
+    if (amendment != nullptr && !is_unreviewed && !is_fully_reviewed(singles.size()) &&
+        results.amendments.size() == amendment_count + 1) {
+      prefer_kept_amendment(verifier, *amendment, results);
+    }
     return;
   }
   VerificationResults attempt;
-  const bool can_wait =
-      was_insecure || (amendment != nullptr && !is_unreviewed &&
-                       verifier.try_kept_amendment(*amendment, max_shed_mw, attempt));
+  const bool can_wait = was_insecure || (amendment != nullptr && !is_unreviewed &&
+                                         verifier.try_kept_amendment(*amendment, attempt));
   (can_wait ? results.reviewed_pairs : results.failed_pairs).push_back(pair);
 }
 
@@ -80,11 +99,10 @@ std::vector<ContingencySet> KeptPairs::extract_due_pairs(
 void KeptPairs::keep_pair(CaseVerifier& verifier, const ContingencySet& pair,
                           VerificationResults& results) const {
   const KeptAmendment* const amendment = find_pair_amendment(pair);
-  const double max_shed_mw = compute_max_shed_mw_(pair);
   if (insecure_pairs_.contains(pair[0], pair[1])) {
-    verifier.keep_insecure_pair(pair, amendment, max_shed_mw, results);
-  } else if (!verifier.try_kept_amendment(*amendment, max_shed_mw, results)) {
-    verifier.verify_case(pair, max_shed_mw, results);
+    verifier.keep_insecure_pair(pair, amendment, results);
+  } else if (!verifier.try_kept_amendment(*amendment, results)) {
+    verifier.verify_case(pair, results);
   }
 }
 

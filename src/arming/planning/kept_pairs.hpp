@@ -1,7 +1,5 @@
 #pragma once
 
-#include <functional>
-
 #include "arming/analysis/case_verifier.hpp"
 #include "arming/network/pair_set.hpp"
 #include "arming/planning/single_planner.hpp"
@@ -17,10 +15,8 @@ const KeptAmendment* find_amendment(std::span<const KeptAmendment> amendments,
 /// bounded number of reviews.
 class KeptPairs {
  public:
-  using ComputeMaxShed = std::function<double(const ContingencySet&)>;
-
   /// table and kept must outlive this. kept.plan may be null.
-  KeptPairs(const DraftTable& table, const KeptSingles& kept, ComputeMaxShed compute_max_shed_mw);
+  KeptPairs(const DraftTable& table, const KeptSingles& kept);
 
   /// With no linear program. A pair that needs one is only added to results.failed_pairs or to
   /// results.reviewed_pairs.
@@ -39,7 +35,6 @@ class KeptPairs {
 
   const DraftTable& table_;
   const KeptSingles& kept_;
-  ComputeMaxShed compute_max_shed_mw_;
   PairSet amended_pairs_;
   PairSet insecure_pairs_;
 };

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "arming/network/pair_set.hpp"
+#include "base/parallel_for.hpp"
 
 namespace ras {
 namespace {
@@ -92,11 +93,11 @@ std::optional<std::uint32_t> PairUnitPlanner::choose_unit(const ContingencySet& 
   return max_relief * free_mw < overload_mw ? std::nullopt : best;
 }
 
-bool PairUnitPlanner::is_within_bounds(const ContingencySet& pair) const {
+bool PairUnitPlanner::is_within_bounds(const ContingencySet& pair, const CaseEntry& entry) const {
   const UnitIndices tripped = trips_.list_tripped(pair);
   // A breaker or a substation that fails leaves its units connected, and the feeders open.
   return trips_.fits_single(tripped) &&
-         table_.get_order().compute_load_mw(entry_.shed.members) <=
+         table_.get_order().compute_load_mw(entry.shed.members) <=
              limits_.compute_max_shed_mw(pair, trips_.compute_max_substation_mw(tripped)) &&
          balance_.is_secure(pair, table_.get_order().available_mw);
 }
@@ -112,10 +113,33 @@ bool PairUnitPlanner::finish_pair(const ContingencySet& pair, const UnitIndices&
   return is_secure;
 }
 
-bool PairUnitPlanner::try_units(const ContingencySet& pair, const UnitSet& units) {
-  const std::optional<UnitIndices> indices = trips_.find_indices(units);
-  return indices && can_have_units(pair) &&
-         finish_pair(pair, *indices, !find_overload(pair, *indices) && is_within_bounds(pair));
+// A pair's entry and flows do not depend on the units of any other pair.
+void PairUnitPlanner::restore_pairs(std::span<const ContingencySet> insecure_cases,
+                                    const PairUnitSets& kept_pairs, std::size_t thread_count) {
+  std::vector<std::pair<ContingencySet, UnitIndices>> selections;
+  for (const ContingencySet& pair : insecure_cases) {
+    const auto kept = kept_pairs.find(pair);
+    if (auto units = kept != kept_pairs.end() ? trips_.find_indices(kept->second) : std::nullopt;
+        units && can_have_units(pair)) {
+      select_units(pair, *units);
+      selections.emplace_back(pair, std::move(*units));
+    }
+  }
+  std::vector<std::uint8_t> is_secure(selections.size());
+  run_parallel_for(selections.size(), thread_count,
+                   [&, entry = entry_, search = search_](std::size_t index) mutable {
+                     const ContingencySet& pair = selections[index].first;
+                     table_.compute_unamended_entry(pair, entry);
+                     is_secure[index] =
+                         !search.find_overload(Outage(table_.get_outages(), pair, false),
+                                               entry.shed) &&
+                                 is_within_bounds(pair, entry)
+                             ? 1
+                             : 0;
+                   });
+  for (std::size_t index = 0; index < selections.size(); ++index) {
+    finish_pair(selections[index].first, selections[index].second, is_secure[index] != 0);
+  }
 }
 
 bool PairUnitPlanner::search_units(const ContingencySet& pair) {
@@ -153,25 +177,27 @@ bool PairUnitPlanner::search_units(const ContingencySet& pair) {
     }
   }
   return finish_pair(pair, units,
-                     !find_overload(pair, units) && is_within_bounds(pair) &&
+                     !find_overload(pair, units) && is_within_bounds(pair, entry_) &&
                          order.compute_load_mw(entry_.shed.members) <= max_load_mw);
 }
 
 void PairUnitPlanner::arm_pairs(std::span<const ContingencySet> insecure_cases,
                                 const ComputeOptions& options, const KeptSingles& kept) {
   const PairUnitSets& kept_pairs = get_kept_pair_units(options);
+  restore_pairs(insecure_cases, kept_pairs, options.thread_count);
+  if (!searches_pair_units(options)) {
+    return;
+  }
   for (const ContingencySet& pair : insecure_cases) {
-    const auto kept_units = kept_pairs.find(pair);
-    if (pair.size() != 2 ||
-        (kept_units != kept_pairs.end() && try_units(pair, kept_units->second))) {
+    if (pair.size() != 2 || pairs_.contains(pair)) {
       continue;
     }
     // A pair that the previous search could not secure waits for its turn.
     const bool has_failed =
-        kept_units == kept_pairs.end() && options.kept_triples != nullptr && kept.is_steady &&
+        !kept_pairs.contains(pair) && options.kept_triples != nullptr && kept.is_steady &&
         std::ranges::binary_search(kept.plan->insecure_pairs, pair) &&
         !is_review_due(kept.snapshot_time, table_.get_singles().size(), pair[0] + pair[1]);
-    if (searches_pair_units(options) && !has_failed && !options.overdue_token.stop_requested()) {
+    if (!has_failed && !options.overdue_token.stop_requested()) {
       search_units(pair);
     }
   }

@@ -43,8 +43,10 @@ class PairUnitPlanner {
   const PairUnitSets& get_pairs() const { return pairs_; }
 
  private:
-  /// Both return whether they have secured the pair, and otherwise change nothing.
-  bool try_units(const ContingencySet& pair, const UnitSet& units);
+  /// Gives each pair of insecure_cases its kept units, if they secure it.
+  void restore_pairs(std::span<const ContingencySet> insecure_cases, const PairUnitSets& kept_pairs,
+                     std::size_t thread_count);
+  /// Returns whether it has secured the pair, and otherwise changes nothing.
   bool search_units(const ContingencySet& pair);
   bool can_have_units(const ContingencySet& pair) const;
   void select_units(const ContingencySet& pair, const UnitIndices& units);
@@ -53,8 +55,8 @@ class PairUnitPlanner {
   /// The unit that removes the most of the overload for its cost. nullopt if the units that the
   /// bounds still allow cannot remove it.
   std::optional<std::uint32_t> choose_unit(const ContingencySet& pair, const Loading& overload);
-  /// Whether entry_, with the selected units, keeps the frequency within its limits.
-  bool is_within_bounds(const ContingencySet& pair) const;
+  /// Whether entry, with the selected units, keeps the frequency within its limits.
+  bool is_within_bounds(const ContingencySet& pair, const CaseEntry& entry) const;
   /// Keeps the selected units if is_secure, and otherwise removes them.
   bool finish_pair(const ContingencySet& pair, const UnitIndices& units, bool is_secure);
 

@@ -10,6 +10,8 @@
 
 #include "arming/analysis/shed_bounds.hpp"
 #include "arming/network/pair_set.hpp"
+#include "arming/planning/surplus_margins.hpp"
+#include "base/parallel_for.hpp"
 
 namespace ras {
 namespace {
@@ -20,21 +22,24 @@ constexpr int weight_bit_count = 4;
 constexpr std::ptrdiff_t min_listed_triple_count = 7000;
 constexpr int listed_triples_per_contingency = 4;
 constexpr std::size_t listed_overlaps_per_contingency = 6;
+/// A term keeps its previous weight while that is a bound, and at most this multiple of the least.
+constexpr double max_kept_weight_ratio = 1.15;
 
 std::uint32_t get_rounding_step(std::uint32_t weight) {
   return std::max(1U, std::bit_floor(weight) >> (weight_bit_count - 1));
 }
 
 /// The largest size up to which no set exceeds the limits.
-std::uint32_t count_assured_events(const DraftTable& table, const ShedLimits& limits,
-                                   const ExcessProof& proof, std::size_t thread_count) {
-  if (const std::uint32_t size = find_max_proved_size(table, limits, thread_count, proof);
+std::uint32_t count_assured_events(const ExcessBound& bound, const ExcessProof& proof,
+                                   std::size_t thread_count) {
+  if (const std::uint32_t size = find_max_proved_size(bound, thread_count, proof);
       size < ContingencySet::max_size) {
     return size;
   }
-  const bool has_excessive_triple = std::ranges::any_of(
-      table.get_amended_triples(),
-      [&](const auto& triple) { return triple.second > limits.compute_max_shed_mw(triple.first); });
+  const bool has_excessive_triple =
+      std::ranges::any_of(bound.get_table().get_amended_triples(), [&](const auto& triple) {
+        return triple.second > bound.get_limits().compute_max_shed_mw(triple.first);
+      });
   return ContingencySet::max_size - (has_excessive_triple ? 1 : 0);
 }
 
@@ -87,9 +92,8 @@ std::vector<Term> list_pair_unit_terms(const DraftTable& table, const ShedLimits
 
 /// A small triple goes to the pair that occurs in the most sets, so that few pairs are listed.
 std::vector<Term> list_storm_terms(const DraftTable& table, const ShedLimits& limits,
-                                   std::size_t thread_count) {
+                                   const TermCharges& all_charges_mw) {
   std::vector<Term> terms = list_pair_unit_terms(table, limits);
-  const auto all_charges_mw = compute_term_charges_mw(table, thread_count);
   for (std::size_t id = 0; id < all_charges_mw.size(); ++id) {
     const DraftConstraint& constraint = table.get_constraints()[id];
     const std::vector<double>& charges_mw = all_charges_mw[id];
@@ -119,11 +123,23 @@ std::vector<Term> list_storm_terms(const DraftTable& table, const ShedLimits& li
                          [&](const ContingencySet& pair) { return set_counts(pair[1], pair[0]); });
   }
   merge_terms(terms);
-  for (Term& term : terms) {
-    const std::uint32_t step = get_rounding_step(term.weight);
-    term.weight = (term.weight + step - 1) / step * step;
-  }
   return terms;
+}
+
+/// Both lists are in ascending order.
+void round_up_weights(std::span<const Term> previous_terms, std::vector<Term>& terms) {
+  auto previous = previous_terms.begin();
+  for (Term& term : terms) {
+    while (previous != previous_terms.end() && previous->contingencies < term.contingencies) {
+      ++previous;
+    }
+    const bool is_kept = previous != previous_terms.end() &&
+                         previous->contingencies == term.contingencies &&
+                         previous->weight >= term.weight &&
+                         previous->weight <= 1 + max_kept_weight_ratio * term.weight;
+    const std::uint32_t step = get_rounding_step(term.weight);
+    term.weight = is_kept ? previous->weight : (term.weight + step - 1) / step * step;
+  }
 }
 
 /// relief_ranks has, by contingency, the feeders that its relief counts.
@@ -156,10 +172,8 @@ std::vector<Term> list_overlaps(const ShedOrder& order,
   return overlaps;
 }
 
-}  // namespace
-
-void add_storm_budget(const DraftTable& table, ShedLimits limits, double safe_surplus_mw,
-                      const ExcessProof& proof, std::size_t thread_count, CommonSection& common) {
+/// Fills the rules, shared_relief and the overlaps.
+void bound_singles(const DraftTable& table, const ShedLimits& limits, CommonSection& common) {
   const ShedOrder& order = table.get_order();
   const RankSet shared = find_shared_feeders(table);
   std::vector<std::vector<Rank>> relief_ranks;
@@ -181,16 +195,51 @@ void add_storm_budget(const DraftTable& table, ShedLimits limits, double safe_su
     std::erase_if(relief_ranks.emplace_back(own.list_ranks()),
                   [depth = order.get_depth(bound.depth)](Rank rank) { return rank < depth; });
   }
-  const bool is_quiet = safe_surplus_mw >= limits.surplus_mw;
-  limits.surplus_mw = safe_surplus_mw;
-  common.storm = {
-      .assured_count =
-          is_quiet ? proof.max_size : count_assured_events(table, limits, proof, thread_count),
-      .budget = order.round_down_to_units(safe_surplus_mw),
-      .shared_relief =
-          order.round_up_to_units(order.compute_load_mw(shared) + order.max_overshoot_mw),
-      .terms = list_storm_terms(table, limits, thread_count),
-      .overlaps = list_overlaps(order, relief_ranks)};
+  common.storm.shared_relief =
+      order.round_up_to_units(order.compute_load_mw(shared) + order.max_overshoot_mw);
+  common.storm.overlaps = list_overlaps(order, relief_ranks);
+}
+
+}  // namespace
+
+void add_storm_budget(const DraftTable& table, const ShedLimits& limits, double safe_surplus_mw,
+                      ExcessProof proof, const ComputeOptions& options, CommonSection& common) {
+  ShedLimits present_limits = limits;
+  present_limits.surplus_mw = safe_surplus_mw;
+  StormBudget& storm =
+      common.storm = {.assured_count = proof.max_size,
+                      .budget = table.get_order().round_down_to_units(safe_surplus_mw)};
+  const TermCharges charges_mw = compute_term_charges_mw(table, options.thread_count);
+  const auto add_terms = [&] {
+    storm.terms = list_storm_terms(table, present_limits, charges_mw);
+    const bool has_previous =
+        options.kept_plan != nullptr && !is_fully_reviewed(common.contingencies.size());
+    round_up_weights(has_previous ? options.kept_plan->storm_terms : std::span<const Term>{},
+                     storm.terms);
+    if (options.next_plan != nullptr) {
+      options.next_plan->storm_terms = storm.terms;
+    }
+  };
+  const auto prove_small_sets = [&] {
+    const bool is_quiet = safe_surplus_mw >= limits.surplus_mw;
+    const bool has_margins =
+        options.format_level >= FormatLevel::level_2 && options.includes_combinations;
+    if (is_quiet && !has_margins) {
+      return;
+    }
+    const ExcessBound bound(table, present_limits, charges_mw, options.thread_count);
+    if (!is_quiet) {
+      storm.assured_count = count_assured_events(bound, proof, options.thread_count);
+    }
+    if (options.overdue_token.stop_requested()) {
+      proof.remaining_work_count = 0;
+    }
+    if (has_margins) {
+      storm.margins = compute_surplus_margins(bound, proof, options.thread_count);
+    }
+  };
+  run_concurrently(options.thread_count,
+                   {add_terms, prove_small_sets, [&] { bound_singles(table, limits, common); }});
 }
 
 }  // namespace ras

@@ -1,106 +1,108 @@
 // The storm budget's bound is a sum over the members, and can be twice the load of a pair's entry.
 // So the table states the margins of the small sets from their exact entries: one value for each
-// size, and a list of the sets with less. Those are the sets that exceed a lowered limit.
+// size, and a list of the sets with less.
 
 #include "arming/planning/surplus_margins.hpp"
 
-#include <cmath>
 #include <map>
-#include <ranges>
+
+#include "arming/analysis/excess_scan.hpp"
 
 namespace ras {
 namespace {
 
-/// Of the storm budget. The search is repeated with the next share for the sizes that have too many
-/// sets with a lower margin. Weighed in journal/surplus-margins.md.
-constexpr std::array margin_shares = {1.0 / 2, 1.0 / 8, 1.0 / 32};
-/// With more contingencies, the search for the first share takes too long.
-constexpr std::size_t max_first_share_contingency_count = 150;
+/// The highest margin, as a share of the storm budget. Weighed in journal/surplus-margins.md.
+constexpr double small_grid_margin_share = 1.0 / 2;
+constexpr double large_grid_margin_share = 1.0 / 8;
+constexpr std::size_t max_small_grid_contingency_count = 150;
 /// For each size. It bounds the bytes of the common section.
 constexpr std::size_t max_listed_set_count = 250;
-/// For all shares together; see ExcessProof.
-constexpr std::uint64_t max_margin_work_count = 2'000'000;
+/// For the triples; see ExcessProof.
+constexpr std::uint64_t max_margin_work_count = 300'000;
 
-/// The sets of one size whose margin is below a threshold.
-struct LowMargins {
-  std::map<ContingencySet, double> margins_mw;
-  /// With the sets that have a member twice, or were found twice.
-  std::size_t found_count = 0;
+/// The sets of one size with the lowest margins. Margins are in balance units.
+class LowMargins {
+ public:
+  LowMargins(const ShedOrder& order, std::uint32_t max_margin)
+      : order_(order), margin_(max_margin) {}
+
+  /// That of the sets that are not listed.
+  std::uint32_t get_margin() const { return margin_; }
+  double get_margin_mw() const { return order_.unit_mw * margin_; }
+  void limit_margin(double margin_mw) {
+    margin_ = std::min(margin_, order_.round_down_to_units(margin_mw));
+  }
+
+  /// The rule gives no margin to a set with a repeated member.
+  void add_set(const ContingencySet& set, double margin_mw) {
+    if (const std::uint32_t margin = order_.round_down_to_units(margin_mw);
+        margin < margin_ && std::ranges::adjacent_find(set) == set.end()) {
+      std::uint32_t& stored = sets_.emplace(set, margin).first->second;
+      stored = std::min(stored, margin);
+    }
+  }
+
+  /// Lowers the margin until at most max_listed_set_count sets have less, and drops the others.
+  void trim_sets() {
+    if (sets_.size() > max_listed_set_count) {
+      std::vector<std::uint32_t> margins(sets_.size());
+      std::ranges::transform(sets_, margins.begin(), [](const auto& item) { return item.second; });
+      std::ranges::nth_element(margins, margins.begin() + max_listed_set_count);
+      margin_ = std::min(margin_, margins[max_listed_set_count]);
+    }
+    std::erase_if(sets_, [&](const auto& item) { return item.second >= margin_; });
+  }
+
+  const std::map<ContingencySet, std::uint32_t>& get_sets() const { return sets_; }
+
+ private:
+  const ShedOrder& order_;
+  std::uint32_t margin_;
+  std::map<ContingencySet, std::uint32_t> sets_;
 };
 
-/// By size, less 1.
-std::array<LowMargins, ContingencySet::max_size> find_low_margins(const DraftTable& table,
-                                                                  const ShedLimits& limits,
-                                                                  double threshold_mw,
-                                                                  std::size_t thread_count,
-                                                                  ExcessProof& proof) {
-  std::array<LowMargins, ContingencySet::max_size> found;
-  const auto add_set = [&](const ContingencySet& set, double load_mw) {
-    const double margin_mw = limits.compute_max_shed_mw(set) - load_mw;
-    if (margin_mw < threshold_mw && std::ranges::adjacent_find(set) == set.end()) {
-      double& stored_mw = found.at(set.size() - 1).margins_mw.emplace(set, margin_mw).first->second;
-      stored_mw = std::min(stored_mw, margin_mw);
+void find_low_margins(const ExcessBound& bound, std::size_t size, std::uint64_t max_work_count,
+                      std::size_t thread_count, LowMargins& found) {
+  ExcessScan scan(bound, LimitKind::surplus, size, -found.get_margin_mw(), thread_count);
+  for (std::uint64_t work_count = 0;
+       found.get_margin() > 0 && scan.get_max_unchecked_mw() > -found.get_margin_mw();
+       found.trim_sets()) {
+    work_count += scan.take_work_count();
+    if (work_count > max_work_count) {
+      found.limit_margin(-scan.get_max_unchecked_mw());
+      continue;
     }
-  };
-  ShedLimits lowered = limits;
-  lowered.surplus_mw -= threshold_mw;
-  proof.singles.clear();
-  reduce_excessive_terms(
-      table, lowered, thread_count,
-      [&](const ContingencySet& set, double excess_mw) {
-        ++found.at(set.size() - 1).found_count;
-        add_set(set, lowered.compute_max_shed_mw(set) + excess_mw);
-        return false;
-      },
-      proof);
-  for (const auto& [triple, load_mw] : table.get_amended_triples()) {
-    add_set(triple, load_mw);
+    for (const auto& [set, excess_mw] : scan.check_batch(-found.get_margin_mw())) {
+      found.add_set(set, -excess_mw);
+    }
   }
-  return found;
-}
-
-/// Appends the sets with the lowest margins to exceptions, and returns the margin of the others.
-std::uint32_t list_exceptions(const ShedOrder& order, const LowMargins& found,
-                              std::uint32_t max_margin, std::vector<Term>& exceptions) {
-  std::vector<Term> sets;
-  sets.reserve(found.margins_mw.size());
-  for (const auto& [set, margin_mw] : found.margins_mw) {
-    sets.push_back({set, order.round_down_to_units(std::max(0.0, margin_mw))});
-  }
-  std::ranges::stable_sort(sets, {}, &Term::weight);
-  if (sets.size() > max_listed_set_count) {
-    max_margin = std::min(max_margin, sets[max_listed_set_count].weight);
-  }
-  std::ranges::copy_if(sets, std::back_inserter(exceptions),
-                       [&](const Term& set) { return set.weight < max_margin; });
-  return max_margin;
 }
 
 }  // namespace
 
-SurplusMargins compute_surplus_margins(const DraftTable& table, ShedLimits limits,
-                                       const ExcessProof& proof, std::size_t thread_count) {
+SurplusMargins compute_surplus_margins(const ExcessBound& bound, const ExcessProof& proof,
+                                       std::size_t thread_count) {
+  const DraftTable& table = bound.get_table();
+  const ShedLimits& limits = bound.get_limits();
+  const bool is_small = table.get_singles().size() <= max_small_grid_contingency_count;
+  std::uint32_t margin = table.get_order().round_down_to_units(
+      (is_small ? small_grid_margin_share : large_grid_margin_share) * limits.surplus_mw);
   SurplusMargins margins;
-  ExcessProof own_proof{std::min(proof.remaining_work_count, max_margin_work_count),
-                        proof.max_size};
-  // A known surplus does not count towards the operators' caps.
-  std::ranges::fill(limits.caps_mw, HUGE_VAL);
-  const ShedOrder& order = table.get_order();
-  const bool is_large = table.get_singles().size() > max_first_share_contingency_count;
-  std::size_t size_index = 0;
-  std::uint32_t margin = UINT32_MAX;
-  for (const double share : margin_shares | std::views::drop(is_large ? 1 : 0)) {
-    const double threshold_mw = share * limits.surplus_mw;
-    margin = std::min(margin, order.round_down_to_units(threshold_mw));
-    if (size_index >= own_proof.max_size || margin == 0) {
-      break;
+  for (std::size_t size = 1; size <= proof.max_size && margin > 0; ++size) {
+    LowMargins found(table.get_order(), margin);
+    std::uint64_t max_work_count = UINT64_MAX;
+    if (size == ContingencySet::max_size) {
+      max_work_count = std::min(proof.remaining_work_count, max_margin_work_count);
+      // A known surplus does not count towards the operators' caps.
+      for (const auto& [triple, load_mw] : table.get_amended_triples()) {
+        found.add_set(triple, limits.compute_uncapped_shed_mw(triple) - load_mw);
+      }
+      found.trim_sets();
     }
-    const auto found = find_low_margins(table, limits, threshold_mw, thread_count, own_proof);
-    for (;
-         size_index < own_proof.max_size && found.at(size_index).found_count < max_remaining_count;
-         ++size_index) {
-      margin = list_exceptions(order, found.at(size_index), margin, margins.exceptions);
-      margins.by_size.at(size_index) = margin;
+    find_low_margins(bound, size, max_work_count, thread_count, found);
+    margin = margins.by_size.at(size - 1) = found.get_margin();
+    for (const auto& [set, set_margin] : found.get_sets()) {
+      margins.exceptions.push_back({set, set_margin});
     }
   }
   // The limits count only a part of a large export.

@@ -1,0 +1,232 @@
+#include "arming/analysis/excess_bound.hpp"
+
+#include <numeric>
+#include <random>
+
+#include "arming/analysis/excess_scan.hpp"
+#include "arming/planning/surplus_margins.hpp"
+#include "arming/units/available_units.hpp"
+#include "base/sort_unique.hpp"
+#include "tests/arming/arming_fixture.hpp"
+
+namespace ras {
+namespace {
+
+/// A draft with random entries, credits, units, cuts and terms, which overlap far more than real
+/// ones. Even seeds have no headroom, as in the dip after a loss.
+class ExcessBoundTest : public ArmingTest, public testing::WithParamInterface<std::uint32_t> {
+ protected:
+  ExcessBoundTest() {
+    limits.unit_trips = &trips;
+    limits.cuts.resize(count);
+    limits.exports_mw.resize(count);
+    for (ContingencyId id = 0; id < count; ++id) {
+      draw_single(id);
+      limits.caps_mw.push_back(draw_below(3) == 0 ? HUGE_VAL : double(draw_below(150)));
+    }
+    limits.cuts[20] = {{{20, 21}, 40, std::vector<bool>(model.buses.size())},
+                       {{20, 22, 23}, 70, std::vector<bool>(model.buses.size())}};
+  }
+
+  std::uint32_t draw_below(std::size_t end) { return random() % end; }
+
+  std::vector<FeederUse> list_uses() const {
+    std::vector<FeederUse> uses;
+    for (const double load_mw : point.feeder_mw) {
+      uses.push_back(load_mw > 0 ? FeederUse::available : FeederUse::unavailable);
+    }
+    return uses;
+  }
+
+  UnitIndices draw_units() {
+    UnitIndices units = {draw_below(unit_count), draw_below(unit_count)};
+    sort_unique(units);
+    return units;
+  }
+
+  /// The first two units have their own contingency.
+  UnitTrips draw_trips() {
+    std::vector<AvailableUnit> units(unit_count);
+    for (std::uint32_t index = 0; index < unit_count; ++index) {
+      units[index].id = static_cast<UnitId>(index);
+      units[index].contingency = index < 2 ? std::optional(index) : std::nullopt;
+      units[index].output_mw = 5 + draw_below(40);
+      units[index].loss_mw = 1.1 * units[index].output_mw;
+      units[index].shares.lowering = 0.01 * draw_below(10);
+    }
+    return {units, {.cap_kw = UINT32_MAX}, std::vector<std::uint32_t>(count, 1)};
+  }
+
+  CommonSection draw_common() {
+    CommonSection common{.balance_headroom = GetParam() % 2 * order.round_down_to_units(60),
+                         .segment_sizes = order.segment_sizes};
+    common.contingencies.resize(count);
+    add_armed_units(trips, order, common);
+    return common;
+  }
+
+  void draw_single(ContingencyId id) {
+    const double loss_mw = id < supply_count ? 10 + draw_below(150) : 0;
+    ContingencyRule rule{.loss = order.round_up_to_units(loss_mw)};
+    rule.supply = rule.loss - (id == 3 ? 1 : 0);
+    rule.state = id == 12 ? ContingencyState::disarmed : ContingencyState::armed;
+    if (id >= supply_count && draw_below(2) == 0) {
+      rule.units = draw_units();
+    }
+    trips.set_selection(id, rule.units);
+    SingleEntry single{.shed = Shed(outages, order)};
+    single.shed.members.insert_prefix(draw_below(2) * draw_below(8));
+    for (std::uint32_t left = draw_below(12); left > 0; --left) {
+      single.shed.members.insert(draw_below(60));
+    }
+    const bool has_reserves = rule.loss == 0 && (!rule.units.empty() || draw_below(2) == 0);
+    rule.credits = compute_credits(order, single, has_reserves ? UINT32_MAX : rule.loss);
+    draft.set_single(id, rule, single);
+    limits.losses_mw.resize(count);
+    limits.allowances_mw.resize(count);
+    limits.losses_mw[id] = loss_mw;
+    limits.allowances_mw[id] = 0.9 * loss_mw;
+  }
+
+  void draw_pairs() {
+    for (DraftConstraint& list : lists) {
+      for (Rank rank = draw_below(40); list.ranks.size() < 30; rank += 1 + draw_below(3)) {
+        list.thresholds.push_back(2 * list.ranks.size());
+        list.ranks.push_back(rank);
+      }
+    }
+    for (ContingencyId first = supply_count; first < count; ++first) {
+      for (ContingencyId second = 0; second < count; ++second) {
+        const std::uint32_t weight = 1 + draw_below(12);
+        if (!draft.can_have_terms({first, second}) || draw_below(4) > 0) {
+          continue;
+        }
+        if (second < first) {
+          draft.add_amendment(
+              {{first, second}, {{&lists.at(draw_below(lists.size())), weight, weight}}});
+        } else if (second > first && weight < 4) {
+          trips.set_pair_selection({first, second}, draw_units());
+          draft.set_pair_units(first, trips.get_pair_selections(first));
+        }
+      }
+    }
+  }
+
+  ExcessBound make_bound() const { return {draft, limits, compute_term_charges_mw(draft, 1), 3}; }
+
+  /// Of every set of the size that the entry rule can get, from its exact entry.
+  std::map<ContingencySet, double> compute_excesses(const ExcessBound& bound, LimitKind kind,
+                                                    std::size_t size) const {
+    std::map<ContingencySet, double> excesses_mw;
+    CaseEntry entry = draft.make_case_entry();
+    for (std::uint32_t code = 0; code < std::pow(count, size); ++code) {
+      ContingencySet set;
+      for (std::uint32_t rest = code; set.size() < size; rest /= count) {
+        set.insert(rest % count);
+      }
+      const auto is_valid = [&](ContingencyId id) {
+        return std::ranges::count(set, id) == 1 || (id < supply_count && id != 3);
+      };
+      if (draft.can_have_terms(set) && std::ranges::all_of(set, is_valid)) {
+        excesses_mw[set] = bound.compute_excess_mw(kind, set, entry);
+      }
+    }
+    return excesses_mw;
+  }
+
+  static std::map<ContingencySet, double> scan_sets(ExcessScan& scan, double min_excess_mw) {
+    std::map<ContingencySet, double> found;
+    while (scan.get_max_unchecked_mw() > min_excess_mw) {
+      for (const auto& [set, excess_mw] : scan.check_batch(min_excess_mw)) {
+        found[set] = excess_mw;
+      }
+    }
+    return found;
+  }
+
+  void expect_exact_scans(const ExcessBound& bound) const {
+    for (const LimitKind kind : {LimitKind::caps, LimitKind::surplus}) {
+      for (std::size_t size = 1; size <= ContingencySet::max_size; ++size) {
+        auto expected = compute_excesses(bound, kind, size);
+        for (int min_excess_mw = -200; min_excess_mw < 200; min_excess_mw += 25) {
+          std::erase_if(expected, [&](const auto& item) { return item.second <= min_excess_mw; });
+          ExcessScan scan(bound, kind, size, min_excess_mw, 1);
+          ASSERT_TRUE(scan_sets(scan, min_excess_mw) == expected) << size << " " << min_excess_mw;
+        }
+      }
+    }
+  }
+
+  static constexpr std::uint32_t unit_count = 6;
+  static constexpr std::uint32_t supply_count = 8;
+  std::uint32_t count = model.contingencies.size();
+  std::mt19937 random{GetParam()};
+  OperatingPoint point = make_operating_point(model, snapshot);
+  PowerFlow power_flow{model, point.topology};
+  OutageModel outages{model,    power_flow,
+                      point,    power_flow.solve(point.feeder_mw, point.generator_mw),
+                      settings, {}};
+  ShedOrder order = make_shed_order(model, outages, settings, point.feeder_mw, list_uses(), 0);
+  UnitTrips trips = draw_trips();
+  DraftTable draft{outages, order, draw_common()};
+  ShedLimits limits{.surplus_mw = 200};
+  std::array<DraftConstraint, 3> lists;
+};
+
+TEST_P(ExcessBoundTest, ScanFindsExactlyWhatAnEnumerationFinds) {
+  draw_pairs();
+  expect_exact_scans(make_bound());
+}
+
+TEST_P(ExcessBoundTest, FollowsTheSinglesThatChange) {
+  ExcessBound bound = make_bound();
+  for (const ContingencyId id : {1, 5, 9, 20, 21}) {
+    draw_single(id);
+    bound.update_member(id);
+  }
+  expect_exact_scans(bound);
+}
+
+TEST_P(ExcessBoundTest, NoSetHasLessThanItsStatedMarginWhateverTheWork) {
+  draw_pairs();
+  limits.surplus_mw = 500;
+  const ExcessBound bound = make_bound();
+  for (const std::uint64_t work_count : {0, 100, 100000}) {
+    const SurplusMargins margins = compute_surplus_margins(bound, {work_count}, 3);
+    EXPECT_TRUE(work_count < 100000 || margins.by_size.back() > 0);
+    for (std::size_t size = 1; size <= ContingencySet::max_size; ++size) {
+      for (const auto& [set, excess_mw] : compute_excesses(bound, LimitKind::surplus, size)) {
+        const auto listed = std::ranges::find(margins.exceptions, set, &Term::contingencies);
+        const std::uint32_t margin =
+            listed == margins.exceptions.end() ? margins.by_size.at(size - 1) : listed->weight;
+        ASSERT_TRUE(std::ranges::adjacent_find(set) != set.end() ||
+                    order.unit_mw * margin <= std::max(0.0, -excess_mw));
+      }
+    }
+  }
+}
+
+// A bound that ignores the credits counts such an entry twice: as a loss, and as relief.
+TEST_P(ExcessBoundTest, ClearsSuppliesWhoseEntriesLieFarDownTheBalanceList) {
+  for (ContingencyId id = 0; id < count; ++id) {
+    SingleEntry single{.shed = Shed(outages, order)};
+    for (Rank rank = 100 + 12 * id; rank < 110 + 12 * id; ++rank) {
+      single.shed.members.insert(rank);
+    }
+    limits.allowances_mw[id] = limits.losses_mw[id] = order.compute_load_mw(single.shed.members);
+    const std::uint32_t loss = order.round_up_to_units(limits.losses_mw[id]);
+    trips.set_selection(id, {});
+    draft.set_single(id, {.loss = loss, .credits = compute_credits(order, single, loss)}, single);
+  }
+  limits.surplus_mw = std::ranges::max(limits.losses_mw);
+  limits.cuts[20].clear();
+  const ExcessBound bound = make_bound();
+  ExcessScan scan(bound, LimitKind::surplus, 3, 0, 1);
+  EXPECT_THAT(scan_sets(scan, 0), testing::IsEmpty());
+  EXPECT_LT(scan.take_work_count(), 50);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ExcessBoundTest, testing::Range(1U, 7U));
+
+}  // namespace
+}  // namespace ras

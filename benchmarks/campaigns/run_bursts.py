@@ -67,7 +67,8 @@ def find_max_table_gap_s(directory: Path, run: Table) -> float:
         if record["version"] > 0 and record["time_us"] <= run["end_time_us"]:
             stored_at_us.setdefault(record["version"], record["time_us"])
     times_us = [*sorted(stored_at_us.values()), run["end_time_us"]]
-    return max(end - start for start, end in pairwise(times_us) if end > run["start_time_us"]) / 1e6
+    gaps_us = [end - start for start, end in pairwise(times_us) if end > run["start_time_us"]]
+    return float(max(gaps_us)) / 1e6
 
 
 def add_run(directory: Path, totals: Totals) -> None:
@@ -79,7 +80,8 @@ def add_run(directory: Path, totals: Totals) -> None:
         if "latency_ms" not in event:
             continue
         time_us = run["start_time_us"] + 1e6 * event["time_s"]
-        loss = min(losses, key=lambda other, time_us=time_us: abs(other["time_us"] - time_us))
+        _, index = min((abs(loss["time_us"] - time_us), i) for i, loss in enumerate(losses))
+        loss = losses[index]
         vote_ms = (loss["vote_time_us"] - loss["time_us"]) / 1000
         overhead_ms = event["latency_ms"] - event["floor_ms"] - vote_ms
         totals.overheads_ms.append(overhead_ms)
@@ -112,7 +114,7 @@ def main() -> int:
     directories = {seed: arguments.output_directory / f"bursts-{seed}" for seed in seeds}
 
     def run_seed(seed: int) -> int:
-        return run_scenario(make_scenario(arguments, seed), directories[seed], arguments.real)
+        return int(run_scenario(make_scenario(arguments, seed), directories[seed], arguments.real))
 
     totals = Totals()
     with ThreadPoolExecutor(1 if arguments.real else arguments.jobs) as pool:

@@ -59,7 +59,7 @@ TEST_F(UnitTripsTest, LineTripsItsUnitOnceAndConfirmsIt) {
   EXPECT_THAT(take_commands(), IsEmpty());
 }
 
-TEST_F(UnitTripsTest, UnitTripsDuringAHoldOnlyIfEveryCandidateSelectsIt) {
+TEST_F(UnitTripsTest, UnitTripsDuringAHoldIfEveryCandidateSelectsIt) {
   deliver_image(make_unit_image(6, 1'000'000));
   EventRecord event = make_event(0, 7, 10ms, 85ms);
   event.candidate_mask = get_candidate_bit(7, 7) | get_candidate_bit(7, 6);
@@ -69,12 +69,12 @@ TEST_F(UnitTripsTest, UnitTripsDuringAHoldOnlyIfEveryCandidateSelectsIt) {
   EXPECT_THAT(take_trips(20ms), IsEmpty());
   deliver(detector_b, EventNotice{make_event(0, 6, 31ms)});
   EXPECT_THAT(take_trips(1ms), ElementsAre(testing::Field(&TripRecord::version, 6)));
+}
 
+TEST_F(UnitTripsTest, UnitWaitsForTheHoldIfACandidateOmitsIt) {
   // Version 5 has no units.
-  advance_to(now + 500ms);
-  event = make_event(1, 7, 10ms, 85ms);
+  EventRecord event = make_event(1, 7, 10ms, 85ms);
   event.candidate_mask = get_candidate_bit(7, 7) | get_candidate_bit(7, 5);
-  take_commands();
   deliver(detector_a, EventNotice{event});
   EXPECT_THAT(take_commands(), testing::Each(testing::Not(testing::StartsWith("unit"))));
   advance_to(now + 75ms);

@@ -279,7 +279,7 @@ AcFindings run_ac_check(const GridModel& model, const GridSnapshot& snapshot,
       guarded.set_requirements(id, checks[id].get_units(), checks[id].get_check().extract_guards());
     }
   }
-  findings.suspect_pairs = screen.list_suspects(secure_singles);
+  findings.suspect_pairs = screen.list_suspects(secure_singles, options.thread_count);
   return findings;
 }
 

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/parallel_for.hpp"
 #include "base/sort_unique.hpp"
 
 namespace ras {
@@ -33,9 +34,13 @@ float compute_magnitude(std::complex<float> value) {
   return std::sqrt(std::norm(value));
 }
 
-void append_highest(Scores scores, double count, std::vector<ContingencySet>& pairs) {
-  std::ranges::sort(scores, std::greater{});
-  std::ranges::copy(scores | std::views::take(std::lround(count)) | std::views::values,
+void append_highest(const std::vector<Scores>& parts, double count,
+                    std::vector<ContingencySet>& pairs) {
+  Scores scores;
+  std::ranges::for_each(parts, [&](const Scores& part) { append(scores, part); });
+  const std::ptrdiff_t size = std::min(std::ssize(scores), std::lround(count));
+  std::ranges::nth_element(scores, scores.begin() + size, std::greater{});
+  std::ranges::copy(scores | std::views::take(size) | std::views::values,
                     std::back_inserter(pairs));
 }
 
@@ -103,36 +108,37 @@ void AcPairScreen::raise_scores(const ExposedRows& rows, const ContingencySet& p
   }
 }
 
-std::vector<ContingencySet> AcPairScreen::list_suspects(
-    std::span<const ContingencyId> singles) const {
-  std::vector<ExposedRows> exposed;
-  std::ranges::transform(singles, std::back_inserter(exposed),
-                         [&](ContingencyId id) { return list_exposed_rows(id); });
-  Scores loadings;
-  Scores overlaps;
-  Scores voltages;
-  for (std::size_t first = 0; first < singles.size(); ++first) {
+std::vector<ContingencySet> AcPairScreen::list_suspects(std::span<const ContingencyId> singles,
+                                                        std::size_t thread_count) const {
+  // Each of the loops pauses while a table is computed.
+  std::vector<ExposedRows> exposed(singles.size());
+  run_parallel_for(singles.size(), thread_count,
+                   [&](std::size_t index) { exposed[index] = list_exposed_rows(singles[index]); });
+  std::vector<Scores> loadings(singles.size());
+  std::vector<Scores> overlaps(singles.size());
+  std::vector<Scores> voltages(singles.size());
+  run_parallel_for(singles.size(), thread_count, [&](std::size_t first) {
     for (std::size_t second = first + 1; second < singles.size(); ++second) {
       const ContingencySet pair = {singles[first], singles[second]};
       PairScores scores;
       raise_scores(exposed[first], pair, scores);
       raise_scores(exposed[second], pair, scores);
       if (scores.loading > min_loading) {
-        loadings.emplace_back(scores.loading, pair);
+        loadings[first].emplace_back(scores.loading, pair);
       }
       if (scores.overlap > min_overlap) {
-        overlaps.emplace_back(scores.overlap, pair);
+        overlaps[first].emplace_back(scores.overlap, pair);
       }
       if (scores.voltage > min_voltage_drop) {
-        voltages.emplace_back(scores.voltage, pair);
+        voltages[first].emplace_back(scores.voltage, pair);
       }
     }
-  }
+  });
   const auto count = static_cast<double>(std::max(singles.size(), min_single_count));
   std::vector<ContingencySet> pairs;
-  append_highest(std::move(loadings), loading_pairs_per_single * count, pairs);
-  append_highest(std::move(overlaps), overlap_pairs_per_single * count, pairs);
-  append_highest(std::move(voltages), voltage_pairs_per_single * count, pairs);
+  append_highest(loadings, loading_pairs_per_single * count, pairs);
+  append_highest(overlaps, overlap_pairs_per_single * count, pairs);
+  append_highest(voltages, voltage_pairs_per_single * count, pairs);
   sort_unique(pairs);
   return pairs;
 }

@@ -18,7 +18,8 @@ class AcPairScreen {
   /// Threads may set different contingencies at once.
   void set_single(ContingencyId id, const AcCase& ac_case);
   /// At most a few tens of pairs for each of the singles, in ascending order.
-  std::vector<ContingencySet> list_suspects(std::span<const ContingencyId> singles) const;
+  std::vector<ContingencySet> list_suspects(std::span<const ContingencyId> singles,
+                                            std::size_t thread_count) const;
 
  private:
   /// The rows that can matter in a pair in which one single has the larger change.

@@ -13,7 +13,9 @@ void append(std::vector<T>& values, const std::vector<T>& more) {
 template <typename T>
 void sort_unique(std::vector<T>& values) {
   // The input is mostly a concatenation of sorted runs, on which introsort falls back to heapsort.
-  std::ranges::stable_sort(values);
+  const auto sorted_end = std::ranges::is_sorted_until(values);
+  std::ranges::stable_sort(sorted_end, values.end());
+  std::ranges::inplace_merge(values, sorted_end);
   values.erase(std::ranges::unique(values).begin(), values.end());
 }
 

@@ -67,20 +67,24 @@ GovernorCurve::GovernorCurve(std::vector<Unit> units) {
   if (!std::ranges::is_sorted(units, {}, &Unit::limit_hz)) {
     std::ranges::sort(units, {}, &Unit::limit_hz);
   }
-  segments_.reserve(units.size() + 1);
-  Segment segment;
+  segments_.resize(units.size() + 1);
+  auto segment = segments_.begin();
+  double end_hz = 0;
+  double limited_mw = 0;
+  double gain_mw_per_hz = 0;
   for (const Unit& unit : units) {
-    segment.gain_mw_per_hz += unit.gain_mw_per_hz;
+    gain_mw_per_hz += unit.gain_mw_per_hz;
   }
   for (const Unit& unit : units) {
-    if (unit.limit_hz > segment.end_hz) {
-      segment.end_hz = unit.limit_hz;
-      segments_.push_back(segment);
+    if (unit.limit_hz > end_hz) {
+      end_hz = unit.limit_hz;
+      *segment++ = {end_hz, limited_mw, gain_mw_per_hz};
     }
-    segment.limited_mw += unit.gain_mw_per_hz * unit.limit_hz;
-    segment.gain_mw_per_hz -= unit.gain_mw_per_hz;
+    limited_mw += unit.gain_mw_per_hz * unit.limit_hz;
+    gain_mw_per_hz -= unit.gain_mw_per_hz;
   }
-  segments_.push_back({std::numeric_limits<double>::infinity(), segment.limited_mw, 0});
+  *segment++ = {std::numeric_limits<double>::infinity(), limited_mw, 0};
+  segments_.erase(segment, segments_.end());
 }
 
 double GovernorCurve::compute_mean_gain_mw_per_hz(double deviation_hz) const {

@@ -10,7 +10,7 @@ namespace {
 constexpr double bridge_tolerance = 1e-6;
 /// Of the matrix of sensitivities. Only the rows and columns that are used take memory. On a larger
 /// grid, a table also uses too few of them twice.
-constexpr std::size_t max_kept_element_count = 32'000'000;
+constexpr std::size_t max_kept_element_count = 160'000'000;
 
 /// All that an analysis reads of the model.
 std::vector<double> list_network_parameters(const GridModel& model) {

@@ -227,6 +227,7 @@ Outage::Sensitivity Outage::make_sensitivity(const Loading& loading) const {
 
   const double unit_mw = loading.direction * monitored.limit_mw;
   Sensitivity sensitivity;
+  sensitivity.bus_count_ = model_->sensitivities_.get_bus_count();
   sensitivity.rows_.fill(row);
   sensitivity.weights_[0] = unit_mw;
   for (std::size_t member = 0; member < contingencies_.size(); ++member) {
@@ -241,6 +242,21 @@ Outage::Sensitivity Outage::make_sensitivity(const Loading& loading) const {
       unit_mw * unshed + (loading.margin - monitored.target) * monitored.limit_mw;
   sensitivity.margin_relief_ = loading.margin_slope * monitored.limit_mw;
   return sensitivity;
+}
+
+// One vectorized pass over all buses is faster than reading four rows for each of the given ones.
+Eigen::VectorXd Outage::Sensitivity::compute_reliefs(std::span<const BusIndex> buses) const {
+  thread_local std::vector<double> bus_reliefs;
+  bus_reliefs.resize(bus_count_);
+  run_vectorized([*this, reliefs = bus_reliefs.data()] {
+#pragma omp simd
+    for (std::size_t bus = 0; bus < bus_count_; ++bus) {
+      reliefs[bus] = get_relief(bus);
+    }
+  });
+  return Eigen::VectorXd::NullaryExpr(
+      std::ssize(buses),
+      [buses, reliefs = bus_reliefs.data()](Eigen::Index index) { return reliefs[buses[index]]; });
 }
 
 double Outage::Sensitivity::get_excess_mw(const FlowVector& shed_effect) const {

@@ -256,11 +256,13 @@ class Outage {
   class Sensitivity {
    public:
     /// The MW by which the flow falls for each MW shed at the bus.
-    double get_relief(BusIndex bus) const {
+    double get_relief(std::size_t bus) const {
       return margin_relief_ -
              (weights_[0] * bus_effects_[0][bus] + weights_[1] * bus_effects_[1][bus] +
               weights_[2] * bus_effects_[2][bus] + weights_[3] * bus_effects_[3][bus]);
     }
+    /// get_relief of each of the buses.
+    Eigen::VectorXd compute_reliefs(std::span<const BusIndex> buses) const;
     /// The MW by which the flow plus the Loading's margin exceeds the branch's target.
     double get_excess_mw(const FlowVector& shed_effect) const;
 
@@ -271,6 +273,7 @@ class Outage {
     /// For each of the rows, by bus.
     std::array<const float*, 1 + ContingencySet::max_size> bus_effects_{};
     std::array<double, 1 + ContingencySet::max_size> weights_{};
+    std::size_t bus_count_ = 0;
     double unshed_excess_mw_ = 0;
     /// Any shed lessens the deficit that tripped units leave, and with it the margin.
     double margin_relief_ = 0;

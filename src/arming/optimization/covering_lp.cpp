@@ -50,12 +50,13 @@ CoveringLp::CoveringLp(const Eigen::VectorXd& costs, const Eigen::VectorXd& uppe
   }
 }
 
-void CoveringLp::add_row(const Eigen::VectorXd& coefficients, double requirement) {
-  Row added{Eigen::VectorXd::Zero(values_.size()), get_surplus_index(get_row_count())};
-  added.coefficients.head(variable_count_) = -coefficients;
+void CoveringLp::add_row(const Eigen::VectorXd& coefficients, double requirement, double weight) {
+  Row added{Eigen::VectorXd(values_.size()), get_surplus_index(get_row_count())};
+  added.coefficients.head(variable_count_) = -weight * coefficients;
+  added.coefficients.tail(values_.size() - variable_count_).setZero();
   added.coefficients[added.basic] = 1;
   added.coefficients[added.basic + 1] = -1;
-  values_[added.basic] = coefficients.dot(get_values()) - requirement;
+  values_[added.basic] = weight * (list_nonzero_values().dot(coefficients) - requirement);
   for (const Row& row : rows_) {
     subtract_scaled(added.coefficients[row.basic], row.coefficients, count_active(),
                     added.coefficients);
@@ -87,6 +88,10 @@ void CoveringLp::solve() {
 }
 
 void CoveringLp::move_nonbasic(Eigen::Index variable, double step) {
+  if (const auto next = std::ranges::lower_bound(moved_variables_, variable);
+      variable < variable_count_ && (next == moved_variables_.end() || *next != variable)) {
+    moved_variables_.insert(next, variable);
+  }
   values_[variable] += step;
   for (const Row& row : rows_) {
     values_[row.basic] -= step * row.coefficients[variable];
@@ -151,6 +156,17 @@ void CoveringLp::pivot(Row& leaving) {
   }
   // The shortfalls make every row feasible, so only rounding error can exhaust the candidates.
   values_[leaving.basic] = bound;
+}
+
+SparseValues CoveringLp::list_nonzero_values() const {
+  SparseValues values(variable_count_);
+  values.reserve(std::ssize(moved_variables_));
+  for (const Eigen::Index variable : moved_variables_) {
+    if (values_[variable] != 0) {
+      values.insertBack(variable) = values_[variable];
+    }
+  }
+  return values;
 }
 
 double CoveringLp::get_total_shortfall() const {

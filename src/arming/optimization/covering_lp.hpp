@@ -8,11 +8,13 @@
 // Costs are positive, so x = 0 is dual feasible, and stays so when a row is added. The dual simplex
 // method with bound flipping then needs a few pivots for each row, however many variables move.
 
-#include <Eigen/Core>
+#include <Eigen/SparseCore>
 #include <optional>
 #include <vector>
 
 namespace ras {
+
+using SparseValues = Eigen::SparseVector<double>;
 
 class CoveringLp {
  public:
@@ -21,13 +23,15 @@ class CoveringLp {
   CoveringLp(const Eigen::VectorXd& costs, const Eigen::VectorXd& upper_bounds, double penalty);
 
   Eigen::Index get_row_count() const { return std::ssize(rows_); }
-  /// Requires get_row_count() < max_row_count.
-  void add_row(const Eigen::VectorXd& coefficients, double requirement);
+  /// Requires get_row_count() < max_row_count. weight multiplies both sides.
+  void add_row(const Eigen::VectorXd& coefficients, double requirement, double weight = 1);
   void lower_requirement(Eigen::Index row, double amount);
   /// Reoptimizes after a change. The number of pivots is bounded, so the caller checks the result.
   void solve();
 
   auto get_values() const { return values_.head(variable_count_); }
+  /// Few variables of a solution are above 0.
+  SparseValues list_nonzero_values() const;
   double get_total_shortfall() const;
   /// The cost of the last unit of the row's requirement.
   double get_price(Eigen::Index row) const { return reduced_costs_[get_surplus_index(row)]; }
@@ -58,6 +62,8 @@ class CoveringLp {
   Eigen::VectorXd upper_bounds_;
   Eigen::VectorXd reduced_costs_;
   std::vector<Row> rows_;
+  /// The variables that have left 0 at any time, in ascending order.
+  std::vector<Eigen::Index> moved_variables_;
   /// By variable: its dual ratio in the present pivot, or infinity. A pivot takes few of them, so
   /// the minimum of each block of variables serves in place of a heap.
   Eigen::VectorXd ratios_;

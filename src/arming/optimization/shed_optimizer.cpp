@@ -13,6 +13,7 @@
 #include "arming/optimization/covering_lp.hpp"
 #include "arming/optimization/overload_search.hpp"
 #include "base/sort_unique.hpp"
+#include "base/vectorized.hpp"
 
 namespace ras {
 namespace {
@@ -51,6 +52,7 @@ class ShedProblem {
         goal_(goal),
         targets_(goal.targets != nullptr ? *goal.targets : outages.get_targets()),
         groups_(select_groups()),
+        buses_(list_buses()),
         free_mw_(compute_free_loads()),
         program_(get_costs(), free_mw_, goal.max_cost),
         taken_(shed.members) {}
@@ -65,30 +67,29 @@ class ShedProblem {
     }
     std::ranges::for_each(goal_.requirements, [&](const auto& item) { add_requirement(item); });
     FlowVector effect = shed_.effect;
-    Eigen::VectorXd applied_mw = Eigen::VectorXd::Zero(free_mw_.size());
+    // The solution that effect includes.
+    SparseValues applied_mw(free_mw_.size());
     while (has_free_row() && !is_abandoned()) {
       std::vector<BusInjection> changes;
-      for (Eigen::Index group = 0; group < applied_mw.size(); ++group) {
-        const double change_mw = program_.get_values()[group] - applied_mw[group];
-        if (change_mw != 0) {
-          changes.push_back({groups_[group]->bus, change_mw});
+      SparseValues values_mw = program_.list_nonzero_values();
+      const SparseValues changes_mw = values_mw - applied_mw;
+      for (SparseValues::InnerIterator change(changes_mw); change; ++change) {
+        if (change.value() != 0) {
+          changes.push_back({buses_[change.index()], change.value()});
         }
       }
       outages_.get_sensitivities().add_effect(changes, effect);
-      applied_mw = program_.get_values();
+      applied_mw.swap(values_mw);
       const auto loading = search.find_excess(outage, shed_.members, effect, thresholds, loadings);
       if (!loading) {
         return;
       }
       loadings.push_back(*loading);
       const Outage::Sensitivity sensitivity = outage.make_sensitivity(*loading);
-      const auto get_relief = [&](Eigen::Index group) {
-        return sensitivity.get_relief(groups_[group]->bus);
-      };
       const MonitoredBranch& monitored = outages_.get_monitored(*loading);
       const double extra_margin_mw =
           (monitored.target - targets_[loading->row]) * monitored.limit_mw;
-      add_row({Eigen::VectorXd::NullaryExpr(free_mw_.size(), get_relief),
+      add_row({sensitivity.compute_reliefs(buses_),
                sensitivity.get_excess_mw(shed_.effect) + extra_margin_mw, loading});
     }
   }
@@ -99,7 +100,7 @@ class ShedProblem {
   }
 
   void describe_optimum(ShedPlan& plan) const {
-    plan.optimum_mw += program_.get_values().sum();
+    plan.optimum_mw += program_.list_nonzero_values().sum();
     plan.shortfall_mw = program_.get_total_shortfall();
     for (const Row& row : rows_) {
       if (row.loading && program_.is_binding(row.index)) {
@@ -114,15 +115,16 @@ class ShedProblem {
   /// Takes the feeders that fit within the optimum. The gap that is left is closed by the cheapest
   /// single feeder, or else by the rest of the partly shed buses.
   std::vector<Rank> round_to_feeders() {
+    const SparseValues values_mw = program_.list_nonzero_values();
     for (Row& row : rows_) {
-      row.requirement_mw = std::min(row.requirement_mw, row.relief.dot(program_.get_values()));
+      row.requirement_mw = std::min(row.requirement_mw, values_mw.dot(row.relief));
     }
     std::vector<Candidate> spares;
     std::set<ZoneId> zones;
-    for (Eigen::Index group = 0; group < free_mw_.size(); ++group) {
-      if (program_.get_values()[group] > rounding_tolerance_mw) {
-        zones.insert(groups_[group]->zone);
-        split_group(group, spares);
+    for (SparseValues::InnerIterator value(values_mw); value; ++value) {
+      if (value.value() > rounding_tolerance_mw) {
+        zones.insert(groups_[value.index()]->zone);
+        split_group(value.index(), spares);
       }
     }
     const ZoneFlags is_used(zones);
@@ -189,6 +191,12 @@ class ShedProblem {
     return groups;
   }
 
+  std::vector<BusIndex> list_buses() const {
+    std::vector<BusIndex> buses(groups_.size());
+    std::ranges::transform(groups_, buses.begin(), &BusGroup::bus);
+    return buses;
+  }
+
   Eigen::VectorXd compute_free_loads() const {
     Eigen::VectorXd loads_mw = Eigen::VectorXd::NullaryExpr(
         std::ssize(groups_), [&](Eigen::Index group) { return groups_[group]->load_mw; });
@@ -216,9 +224,9 @@ class ShedProblem {
 
   /// One step of a fixed-point iteration. The next round makes up for what it overestimates.
   void credit_incidental_relief() {
-    const Eigen::VectorXd values_mw = program_.get_values();
+    const SparseValues values_mw = program_.list_nonzero_values();
     for (Row& row : rows_) {
-      const double change_mw = row.incidental_relief.dot(values_mw) - row.credit_mw;
+      const double change_mw = values_mw.dot(row.incidental_relief) - row.credit_mw;
       row.credit_mw += change_mw;
       row.requirement_mw -= change_mw;
       program_.lower_requirement(row.index, change_mw);
@@ -236,7 +244,7 @@ class ShedProblem {
           requirement.bus_relief[order_.feeders[rank].bus] * order_.feeders[rank].load_mw;
     }
     const auto get_relief = [&](Eigen::Index group) {
-      return double{requirement.bus_relief[groups_[group]->bus]};
+      return double{requirement.bus_relief[buses_[group]]};
     };
     if (has_free_row()) {
       add_row({Eigen::VectorXd::NullaryExpr(free_mw_.size(), get_relief), required_mw});
@@ -246,9 +254,18 @@ class ShedProblem {
   void add_row(Row row, double weight = 1) {
     row.index = program_.get_row_count();
     const double min_relief = is_for_balance() ? 0 : order_.min_relief;
-    row.incidental_relief = (row.relief.array() < min_relief).select(row.relief.cwiseMax(0), 0);
-    row.relief -= row.incidental_relief;
-    program_.add_row(weight * row.relief, weight * row.requirement_mw);
+    row.incidental_relief.resize(row.relief.size());
+    run_vectorized([min_relief, count = row.relief.size(), reliefs = row.relief.data(),
+                    incidentals = row.incidental_relief.data()] {
+#pragma omp simd
+      for (Eigen::Index group = 0; group < count; ++group) {
+        const double relief = reliefs[group];
+        const double positive = relief > 0 ? relief : 0;
+        incidentals[group] = relief < min_relief ? positive : 0;
+        reliefs[group] = relief - incidentals[group];
+      }
+    });
+    program_.add_row(row.relief, row.requirement_mw, weight);
     program_.solve();
     rows_.push_back(std::move(row));
     for (int step = 0; step < credit_step_count && rows_.size() > 1 && !is_for_balance(); ++step) {
@@ -256,9 +273,9 @@ class ShedProblem {
     }
     const bool has_total_row = program_.get_row_count() > std::ssize(rows_);
     if (!has_total_row && !is_abandoned() &&
-        program_.get_values().sum() > get_max_total_mw() + rounding_tolerance_mw) {
-      program_.add_row(Eigen::VectorXd::Constant(free_mw_.size(), -total_row_weight),
-                       -total_row_weight * get_max_total_mw());
+        program_.list_nonzero_values().sum() > get_max_total_mw() + rounding_tolerance_mw) {
+      program_.add_row(Eigen::VectorXd::Ones(free_mw_.size()), get_max_total_mw(),
+                       -total_row_weight);
       program_.solve();
     }
   }
@@ -391,7 +408,7 @@ class ShedProblem {
       const BusGroup& bus = *groups_[group];
       if (const double relief = widest.relief[group];
           gap_mw > 0 &&
-          (relief * free_mw_[group] < gap_mw || relief * best_cost < bus.cost * gap_mw)) {
+          (relief * best_cost < bus.cost * gap_mw || relief * free_mw_[group] < gap_mw)) {
         continue;
       }
       for (const Rank rank : bus.ranks) {
@@ -413,6 +430,8 @@ class ShedProblem {
   const FlowVector& targets_;
   /// The variables of the program, in the goal's zones.
   std::vector<const BusGroup*> groups_;
+  /// By bus group.
+  std::vector<BusIndex> buses_;
   /// By bus group: the load that is not shed yet.
   Eigen::VectorXd free_mw_;
   CoveringLp program_;

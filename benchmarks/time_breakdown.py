@@ -131,7 +131,8 @@ def print_phase(name: str, times_us: Iterable[float]) -> None:
 
 def list_leader_computations(lines: dict[str, list[Record]]) -> list[Record]:
     """Return the first statistics line that shows each of the leaders' tables."""
-    leader, durations_us, computations = None, {}, []
+    leader, computations = None, []
+    durations_us: dict[str, int] = {}
     for line in sorted(lines["leader"] + lines["telemetry"], key=lambda line: line["time_us"]):
         if line["event"] == "leader":
             leader = line["node"]

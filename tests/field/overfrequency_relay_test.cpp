@@ -75,6 +75,26 @@ TEST_F(OverfrequencyRelayTest, ClosesNoFeederAfterALostState) {
               ElementsAre(Key(0), Key(1), Key(3), Key(4), Key(5)));
 }
 
+TEST_F(OverfrequencyRelayTest, ClosesAFeederWhoseContactBouncedAtItsTrip) {
+  report_feeder(0, true);
+  trip_feeder(0);
+  report_feeder(0, true);
+  EXPECT_TRUE(breakers_.is_trip_commanded(0));
+  report_feeder(0, false);
+  EXPECT_THAT(record_close_times(get_steep_rise_hz), ElementsAre(Key(0)));
+}
+
+TEST_F(OverfrequencyRelayTest, ClosedPositionThatOutlastsABounceEndsTheTrip) {
+  report_feeder(0, true);
+  trip_feeder(0);
+  report_feeder(0, true);
+  now_ += 200ms;
+  report_feeder(0, true);
+  EXPECT_FALSE(breakers_.is_trip_commanded(0));
+  report_feeder(0, false);
+  EXPECT_THAT(record_close_times(get_steep_rise_hz), IsEmpty());
+}
+
 TEST_F(OverfrequencyRelayTest, ClosesFeedersOnlyUntilTheRiseStops) {
   shed_all_feeders();
   EXPECT_THAT(record_close_times([](double time_s) { return std::min(50 + time_s / 2, 51.25); }),

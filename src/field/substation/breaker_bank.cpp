@@ -144,7 +144,7 @@ bool BreakerBank::observe(const PointSample& sample, TimePoint received_at, Time
   Breaker& breaker = breakers_[get_index(sample.point.index)];
   const bool has_changed =
       breaker.is_position_valid != sample.is_valid || breaker.is_closed != sample.is_closed;
-  if (sample.is_valid && sample.is_closed && breaker.opening.get_cause() != OpeningCause::none) {
+  if (breaker.opening.is_reclose(sample, received_at)) {
     breaker.reclosed_at = now;
   }
   breaker.is_position_valid = sample.is_valid;

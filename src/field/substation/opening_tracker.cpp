@@ -44,6 +44,13 @@ std::optional<UncommandedOpening> OpeningTracker::find_uncommanded_opening(
                             received_at, !is_first_position(sample)};
 }
 
+bool OpeningTracker::is_reclose(const PointSample& sample, TimePoint received_at) const {
+  return sample.is_valid && sample.is_closed &&
+         (get_cause() == OpeningCause::none
+              ? bounce_deadline_ != TimePoint{} && received_at > bounce_deadline_
+              : !is_bouncing(received_at));
+}
+
 bool OpeningTracker::observe_sample(const PointSample& sample, TimePoint received_at) {
   const auto earlier = std::pair(get_cause(), state_.operation_count);
   if (!sample.is_valid) {
@@ -65,7 +72,12 @@ bool OpeningTracker::observe_sample(const PointSample& sample, TimePoint receive
 }
 
 void OpeningTracker::observe_closed_position(const PointSample& sample, TimePoint received_at) {
-  const bool has_closed = get_cause() != OpeningCause::none && !is_bouncing(received_at);
+  const bool has_closed = is_reclose(sample, received_at);
+  if (has_closed) {
+    bounce_deadline_ = {};
+  } else if (is_bouncing(received_at)) {
+    bounce_deadline_ = state_.opening.opened_at + SubstationParameters::max_bounce_time;
+  }
   measured_closed_at_ = received_at;
   // Under a trip command, the counter can advance before the position does.
   if (has_closed || !closed_count_ || !has_outstanding_trip()) {
@@ -79,6 +91,7 @@ void OpeningTracker::observe_opening(const PointSample& sample, TimePoint receiv
   BreakerOpening& opening = state_.opening;
   opening.opened_at = received_at;
   is_from_journal_ = false;
+  bounce_deadline_ = {};
   if (!has_outstanding_trip()) {
     // An earlier run can have tripped the breaker without recording that.
     opening.cause = measured_at_ == TimePoint{} ? OpeningCause::unproven : OpeningCause::local;
@@ -226,7 +239,7 @@ void OpeningTracker::shift_times(Duration step) {
   }
   for (TimePoint* const time :
        {&measured_at_, &measured_closed_at_, &invalid_at_, &trip_commanded_at_, &trip_expires_at_,
-        &trip_deadline_, &close_commanded_at_}) {
+        &trip_deadline_, &close_commanded_at_, &bounce_deadline_}) {
     *time += *time == TimePoint{} ? 0us : step;
   }
 }

@@ -40,7 +40,9 @@ class OpeningTracker {
   /// Whether the cause is `trip`, but the counter has not been read since an interruption.
   bool is_proof_suspended() const { return get_cause() == OpeningCause::trip && is_interrupted_; }
 
-  // Call these three before observe_sample.
+  // Call these four before observe_sample.
+  /// Whether the sample shows the breaker closed after an opening, and is no bounce of its contact.
+  bool is_reclose(const PointSample& sample, TimePoint received_at) const;
   /// Whether the sample is the first valid position of this run.
   bool is_first_position(const PointSample& sample) const {
     return sample.is_valid && measured_at_ == TimePoint{};
@@ -104,6 +106,8 @@ class OpeningTracker {
   TimePoint measured_closed_at_{};
   /// The first invalid sample since the last valid one; the epoch if there is none.
   TimePoint invalid_at_{};
+  /// If the present closed position can be a bounce, when that must end. Otherwise the epoch.
+  TimePoint bounce_deadline_{};
   /// The operation counter before the trip.
   std::optional<std::uint32_t> closed_count_;
   /// The operation counter with the latest open position.

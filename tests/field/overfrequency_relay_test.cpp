@@ -154,6 +154,7 @@ TEST_F(OverfrequencyRelayTest, ClosesOnlyLoadThatItsOwnAutomaticTripHasOpened) {
   // Someone has closed feeder 4, and opened it again.
   report_feeder(4, true);
   trip_feeder(4);
+  now_ += 101ms;
   report_feeder(4, true);
   report_feeder(4, false);
   report_feeder(5, true);

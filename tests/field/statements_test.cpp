@@ -107,6 +107,25 @@ TEST_F(SubstationStatements, OpeningWithNoCommandIsStatedOnceAndSurvivesARestart
               ElementsAre(UncommandedOpening{0, opened_at - 250ms, opened_at, true, 2}));
 }
 
+TEST_F(SubstationStatements, OpeningJustAfterACloseIsStatedOnlyIfItOutlastsABounce) {
+  report_position(true);
+  shed_feeder();
+  for (const bool is_closed : {true, false, true}) {
+    report_feeder(0, is_closed);
+    advance_to(now + 2ms);
+  }
+  report_position_for(true, 500ms);
+  EXPECT_THAT(take_statements<UncommandedOpening>(), IsEmpty());
+
+  shed_feeder();
+  report_feeder(0, true);
+  advance_to(now + 60ms);
+  const TimePoint opened_at(now);
+  report_position_for(false, 1s);
+  EXPECT_THAT(take_statements<UncommandedOpening>(),
+              ElementsAre(Field(&UncommandedOpening::opened_at, opened_at)));
+}
+
 TEST_F(SubstationStatements, TripIsNoUncommandedOpening) {
   report_position(true);
   shed_feeder();

@@ -66,12 +66,12 @@ TEST_F(CommandPublisherTest, SendsAllCommandsInOneMessageAndWithdrawsEachAtItsEx
   EXPECT_TRUE(
       list_commanded_feeders(publisher.poll_message(start_time).value(), publication).empty());
   // Both breakers are open already, so neither command is withdrawn by an opening.
-  publisher.observe_position({{PointKind::feeder, 10}, 0, false});
-  publisher.observe_position({{PointKind::feeder, 12}, 0, false});
+  publisher.observe_position({{PointKind::feeder, 10}, 0, false}, start_time);
+  publisher.observe_position({{PointKind::feeder, 12}, 0, false}, start_time);
   publisher.set_command(make_trip(10, 100ms));
   publisher.set_command(make_trip(12, 400ms));
-  publisher.observe_position({{PointKind::feeder, 10}, 0, false});
-  publisher.observe_position({{PointKind::feeder, 12}, 0, false});
+  publisher.observe_position({{PointKind::feeder, 10}, 0, false}, start_time);
+  publisher.observe_position({{PointKind::feeder, 12}, 0, false}, start_time);
   EXPECT_THAT(list_commanded_feeders(publisher.poll_message(start_time).value(), publication),
               ElementsAre(10, 12));
   EXPECT_FALSE(publisher.poll_message(start_time));
@@ -88,7 +88,7 @@ TEST_F(CommandPublisherTest, SendsAllCommandsInOneMessageAndWithdrawsEachAtItsEx
 
 TEST_F(CommandPublisherTest, RepeatsWithoutBackoffWhileTheBreakerStaysClosed) {
   publisher.set_command(make_trip(10, 400ms));
-  publisher.observe_position({{PointKind::feeder, 10}, 5, true});
+  publisher.observe_position({{PointKind::feeder, 10}, 5, true}, start_time);
   for (Duration offset{}; offset < 400ms; offset += 8ms) {
     EXPECT_EQ(publisher.poll_message(start_time + offset).value().time_to_live, 500ms - offset);
     EXPECT_EQ(publisher.get_deadline(), start_time + offset + 8ms);
@@ -130,11 +130,11 @@ TEST(CommandPublisher, WithdrawsACommandOnceItsBreakerHasMoved) {
     CommandPublisher publisher(publication, 8ms, 5s, start_time);
     const bool is_trip = command.action == BreakerAction::trip;
     const PointId point = get_point(command.actuator);
-    publisher.observe_position({point, 5, is_trip});
+    publisher.observe_position({point, 5, is_trip}, start_time);
     publisher.set_command(command);
     const std::uint32_t state_number = publisher.poll_message(start_time).value().state_number;
-    publisher.observe_position({point, 0, !is_trip});
-    publisher.observe_position({point, 5, is_trip});
+    publisher.observe_position({point, 0, !is_trip}, start_time);
+    publisher.observe_position({point, 5, is_trip}, start_time);
     const std::optional<Pdu> pdu = publisher.poll_message(start_time + 1ms);
     ASSERT_TRUE(pdu);
     EXPECT_EQ(pdu->state_number, state_number + 1);
@@ -143,15 +143,34 @@ TEST(CommandPublisher, WithdrawsACommandOnceItsBreakerHasMoved) {
 }
 
 TEST_F(CommandPublisherTest, TripOfABreakerThatIsStillClosingLastsUntilItOpensAgain) {
-  publisher.observe_position({{PointKind::feeder, 10}, 0, false});
+  publisher.observe_position({{PointKind::feeder, 10}, 0, false}, start_time);
   publisher.set_command(make_trip(10, 400ms));
   for (const bool is_closed : {false, true}) {
-    publisher.observe_position({{PointKind::feeder, 10}, 0, is_closed});
+    publisher.observe_position({{PointKind::feeder, 10}, 0, is_closed}, start_time);
     EXPECT_TRUE(publisher.has_command());
   }
-  publisher.observe_position({{PointKind::feeder, 10}, 0, false, false});
+  publisher.observe_position({{PointKind::feeder, 10}, 0, false, false}, start_time);
   EXPECT_TRUE(publisher.has_command());
-  publisher.observe_position({{PointKind::feeder, 10}, 0, false});
+  publisher.observe_position({{PointKind::feeder, 10}, 0, false}, start_time + 100ms);
+  EXPECT_FALSE(publisher.has_command());
+}
+
+TEST_F(CommandPublisherTest, BounceOfAClosingBreakerWithdrawsNoTrip) {
+  const auto report_position = [&](bool is_closed, Duration time) {
+    publisher.observe_position({{PointKind::feeder, 10}, 0, is_closed}, start_time + time);
+    publisher.poll_message(start_time + time);
+  };
+  report_position(false, 0ms);
+  publisher.set_command(make_trip(10, 400ms));
+  report_position(true, 10ms);
+  report_position(false, 12ms);
+  report_position(true, 14ms);
+  publisher.poll_message(start_time + 50ms);
+  EXPECT_TRUE(publisher.has_command());
+  report_position(false, 60ms);
+  publisher.poll_message(start_time + 113ms);
+  EXPECT_LE(publisher.get_deadline(), start_time + 114ms);
+  publisher.poll_message(start_time + 114ms);
   EXPECT_FALSE(publisher.has_command());
 }
 

@@ -85,6 +85,19 @@ TEST(NodeClock, ExactClocksKeepMostOfTheHold) {
   EXPECT_KNOWN_BUG(holds.front() >= timing::get_settings().max_delay);
 }
 
+TEST(NodeClock, HoldOfALateReportLeavesItsCommandTheBreakersTime) {
+  TestNode substation(0s);
+  substation.exchange_times(0s);
+  const TimePoint detected_at = substation.clock.get_time(5s);
+  for (Duration delay = 100ms; delay <= 340ms; delay += 20ms) {
+    const EventRecord event{
+        .detected_at = detected_at, .hold = delay + timing::arrival_bound, .send_delay = delay};
+    const TimePoint release_at = substation.clock.get_release_time(event, detected_at + delay);
+    EXPECT_LE(release_at + timing::breaker_time, detected_at + timing::event_life) << delay / 1ms;
+    EXPECT_GE(release_at - detected_at, std::min<Duration>(delay, 260ms) + 60ms) << delay / 1ms;
+  }
+}
+
 TEST(NodeClock, DoesNotFollowAWallClockThatOthersRefute) {
   for (const Duration step : {Duration(200ms), Duration(1s), Duration(-37s)}) {
     TestNode node(0s);

@@ -193,7 +193,7 @@ class MovedUnit : public UnitRegisterTest {
   }
 
   /// Generator 2 leaves service, and generator 3 enters at the third bus.
-  void move_unit(const std::string& key) {
+  void move_unit(const std::string& key, bool is_registered = true) {
     GridModel proposed = model;
     proposed.generators.push_back(proposed.generators[2]);
     proposed.generators[2].is_retired = true;
@@ -201,6 +201,7 @@ class MovedUnit : public UnitRegisterTest {
     proposed.generators[3].asset_key = key;
     proposed.ac.reset();
     proposed.trippable_units[1].generator = UnitId{3};
+    proposed.trippable_units.resize(is_registered ? 2 : 1);
     commit_model(merge_model(model, proposed));
   }
 };
@@ -213,6 +214,35 @@ TEST_F(MovedUnit, KeepsItsInhibitAndALiftedOneStaysLiftedInARollback) {
   set_unit_inhibit(UnitId{3}, false, settings);
   commit_model(restore_model(model, first_model));
   EXPECT_THAT(settings.inhibited_units, IsEmpty());
+}
+
+TEST_F(MovedUnit, KeepsItsInhibitIfItIsRegisteredOnlyLater) {
+  assign_keys({"1_1", "2_1", "2_2"});
+  move_unit("3_1", false);
+  EXPECT_THAT(settings.inhibited_units, testing::Contains(UnitId{3}));
+}
+
+TEST_F(MovedUnit, WithoutAKeyKeepsItsInhibitIfItsPlantIsListedInAnotherOrder) {
+  assign_keys({});
+  model.ac.reset();
+  model.generators[2].capacity_mw = model.generators[1].capacity_mw + 1;
+  const GridModel first_model = model;
+  const auto commit_change = [&](const std::function<void(std::vector<Generator>&)>& change) {
+    model = first_model;
+    settings.inhibited_units = {UnitId{2}};
+    GridModel proposed = model;
+    change(proposed.generators);
+    commit_model(merge_model(model, proposed));
+    return settings.inhibited_units;
+  };
+  EXPECT_THAT(commit_change([](auto& units) { units.insert(units.begin() + 2, units[1]); }),
+              ElementsAre(UnitId{2}, UnitId{3}));
+  EXPECT_THAT(commit_change([](auto& units) { std::swap(units[1], units[2]); }),
+              ElementsAre(UnitId{1}, UnitId{2}));
+  EXPECT_THAT(commit_change([](auto& units) { units.push_back(units[1]); }),
+              ElementsAre(UnitId{2}));
+  EXPECT_THAT(commit_change([](auto& units) { units[2].capacity_mw += 1; }),
+              ElementsAre(UnitId{2}));
 }
 
 TEST_F(MovedUnit, IsInhibitedUnlessTwoOwnKeysShowThatItIsAnotherMachine) {

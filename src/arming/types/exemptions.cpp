@@ -1,5 +1,6 @@
 #include "arming/types/exemptions.hpp"
 
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "base/csv/csv_table.hpp"
@@ -61,6 +62,43 @@ bool has_own_key(const Generator& unit) {
   const std::size_t digit_count = unit.asset_key.find_first_not_of("0123456789");
   return !unit.asset_key.empty() && !(digit_count > 0 && digit_count == unit.asset_key.find('_') &&
                                       digit_count != std::string::npos);
+}
+
+/// Units without keys get their IDs from their order at a bus. Returns the other IDs that the
+/// machine with the ID unit can have in successor: those of its capacity, or else all at that bus.
+UnitSet list_renumbered_candidates(const GridModel& model, const GridModel& successor,
+                                   UnitId unit) {
+  const auto index = static_cast<std::uint32_t>(unit);
+  if (index >= model.generators.size() || model.generators[index].is_retired ||
+      (!model.generators[index].asset_key.empty() &&
+       !successor.generators[index].asset_key.empty())) {
+    return {};
+  }
+  const Generator& machine = model.generators[index];
+  const auto list_capacities_mw = [&](const GridModel& grid) {
+    std::map<UnitId, double> capacities_mw;
+    for (std::uint32_t id = 0; id < grid.generators.size(); ++id) {
+      const Generator& other = grid.generators[id];
+      if (!other.is_retired && other.bus == machine.bus) {
+        capacities_mw[UnitId{id}] = other.capacity_mw;
+      }
+    }
+    return capacities_mw;
+  };
+  const auto before = list_capacities_mw(model);
+  const auto after = list_capacities_mw(successor);
+  UnitSet all;
+  UnitSet same_capacity;
+  for (const auto& [id, capacity_mw] : after) {
+    all.push_back(id);
+    if (capacity_mw == machine.capacity_mw) {
+      same_capacity.push_back(id);
+    }
+  }
+  if (before.size() != after.size()) {
+    return same_capacity.empty() ? all : same_capacity;
+  }
+  return std::ranges::count(same_capacity, unit) == 0 ? same_capacity : UnitSet{};
 }
 
 }  // namespace
@@ -131,9 +169,13 @@ void carry_unit_inhibits(const GridModel& model, const GridModel& successor, Set
                          ? std::ranges::any_of(moved, is_inhibited)
                          : is_inhibited(id) ||
                                std::ranges::any_of(list_same_asset(retired, id), is_inhibited) ||
-                               (find_trippable_unit(successor, UnitId{id}) != nullptr &&
-                                std::ranges::any_of(leaving, may_be_same_machine)),
+                               std::ranges::any_of(leaving, may_be_same_machine),
                      settings);
+  }
+  for (const UnitId unit : inhibited) {
+    for (const UnitId id : list_renumbered_candidates(model, successor, unit)) {
+      set_unit_inhibit(id, true, settings);
+    }
   }
 }
 

@@ -68,6 +68,7 @@ bool BreakerBank::has_failed_to_open(FeederId feeder) const {
   const Breaker& breaker = get_breaker(feeder);
   return is_trip_commanded(feeder) && !breaker.last_trip->is_blocked() &&
          breaker.is_position_valid && breaker.is_closed &&
+         !breaker.opening.may_be_closed_by_bounce() &&
          breaker.measured_closed_at >= breaker.commanded_at + get_opening_timeout();
 }
 

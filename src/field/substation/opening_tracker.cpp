@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "field/substation/substation_parameters.hpp"
+#include "net/goose/goose_parameters.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
@@ -36,8 +37,13 @@ OpeningTracker::OpeningTracker(const State& stored)
 
 std::optional<UncommandedOpening> OpeningTracker::find_uncommanded_opening(
     const PointSample& sample, TimePoint received_at) const {
-  if (!sample.is_valid || sample.is_closed || get_cause() != OpeningCause::none ||
-      has_outstanding_trip()) {
+  if (!sample.is_valid || sample.is_closed || received_at <= close_steady_at_) {
+    return std::nullopt;
+  }
+  if (may_be_open_by_bounce_) {
+    return UncommandedOpening{state_.opening.feeder, measured_closed_at_, state_.opening.opened_at};
+  }
+  if (get_cause() != OpeningCause::none || has_outstanding_trip()) {
     return std::nullopt;
   }
   return UncommandedOpening{state_.opening.feeder, std::min(state_.opening.known_at, received_at),
@@ -47,7 +53,7 @@ std::optional<UncommandedOpening> OpeningTracker::find_uncommanded_opening(
 bool OpeningTracker::is_reclose(const PointSample& sample, TimePoint received_at) const {
   return sample.is_valid && sample.is_closed &&
          (get_cause() == OpeningCause::none
-              ? bounce_deadline_ != TimePoint{} && received_at > bounce_deadline_
+              ? may_be_closed_by_bounce() && received_at > bounce_deadline_
               : !is_bouncing(received_at));
 }
 
@@ -75,9 +81,11 @@ void OpeningTracker::observe_closed_position(const PointSample& sample, TimePoin
   const bool has_closed = is_reclose(sample, received_at);
   if (has_closed) {
     bounce_deadline_ = {};
-  } else if (is_bouncing(received_at)) {
-    bounce_deadline_ = state_.opening.opened_at + SubstationParameters::max_bounce_time;
+    close_steady_at_ = received_at + GooseParameters::max_bounce_time;
+  } else if (is_bouncing(received_at) && !may_be_open_by_bounce_) {
+    bounce_deadline_ = state_.opening.opened_at + GooseParameters::max_bounce_time;
   }
+  may_be_open_by_bounce_ = false;
   measured_closed_at_ = received_at;
   // Under a trip command, the counter can advance before the position does.
   if (has_closed || !closed_count_ || !has_outstanding_trip()) {
@@ -93,6 +101,7 @@ void OpeningTracker::observe_opening(const PointSample& sample, TimePoint receiv
   is_from_journal_ = false;
   bounce_deadline_ = {};
   if (!has_outstanding_trip()) {
+    may_be_open_by_bounce_ = true;
     // An earlier run can have tripped the breaker without recording that.
     opening.cause = measured_at_ == TimePoint{} ? OpeningCause::unproven : OpeningCause::local;
     return;
@@ -102,9 +111,8 @@ void OpeningTracker::observe_opening(const PointSample& sample, TimePoint receiv
   opening.tripped_load_mw = trip_load_mw_;
   is_interrupted_ = false;
   // Only a command that is still asserted can open the breaker a second time.
-  trip_deadline_ =
-      std::min(trip_deadline_,
-               std::max(trip_expires_at_, received_at + SubstationParameters::max_bounce_time));
+  trip_deadline_ = std::min(
+      trip_deadline_, std::max(trip_expires_at_, received_at + GooseParameters::max_bounce_time));
 }
 
 bool OpeningTracker::is_trip_observed(const PointSample& sample, TimePoint received_at) const {
@@ -143,6 +151,7 @@ void OpeningTracker::observe_open_position(const PointSample& sample, TimePoint 
     opening.id = no_opening_id;
   }
   open_count_ = sample.operation_count;
+  may_be_open_by_bounce_ = may_be_open_by_bounce_ && received_at <= close_steady_at_;
   opening.known_at = received_at;
   // A journal that shows a local opening can be older than a trip.
   const bool is_confirmable = get_cause() == OpeningCause::unproven ||
@@ -181,7 +190,7 @@ void OpeningTracker::interrupt_observation() {
 
 bool OpeningTracker::is_bouncing(TimePoint received_at) const {
   return get_cause() != OpeningCause::none && !is_from_journal_ &&
-         received_at <= state_.opening.opened_at + SubstationParameters::max_bounce_time;
+         received_at <= state_.opening.opened_at + GooseParameters::max_bounce_time;
 }
 
 bool OpeningTracker::has_recent_position(TimePoint now) const {
@@ -239,7 +248,7 @@ void OpeningTracker::shift_times(Duration step) {
   }
   for (TimePoint* const time :
        {&measured_at_, &measured_closed_at_, &invalid_at_, &trip_commanded_at_, &trip_expires_at_,
-        &trip_deadline_, &close_commanded_at_, &bounce_deadline_}) {
+        &trip_deadline_, &close_commanded_at_, &bounce_deadline_, &close_steady_at_}) {
     *time += *time == TimePoint{} ? 0us : step;
   }
 }

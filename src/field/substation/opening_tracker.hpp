@@ -40,6 +40,9 @@ class OpeningTracker {
   /// Whether the cause is `trip`, but the counter has not been read since an interruption.
   bool is_proof_suspended() const { return get_cause() == OpeningCause::trip && is_interrupted_; }
 
+  /// Whether the latest position is closed, and has not yet outlasted a bounce of the opening.
+  bool may_be_closed_by_bounce() const { return bounce_deadline_ != TimePoint{}; }
+
   // Call these four before observe_sample.
   /// Whether the sample shows the breaker closed after an opening, and is no bounce of its contact.
   bool is_reclose(const PointSample& sample, TimePoint received_at) const;
@@ -51,7 +54,8 @@ class OpeningTracker {
   bool has_unchanged_counter(const PointSample& sample) const {
     return state_.operation_count && sample.operation_count == state_.operation_count;
   }
-  /// The opening that the sample shows, unless a trip command is outstanding.
+  /// The opening that the sample shows, unless a trip command is outstanding. One that begins just
+  /// after a close is shown by the first sample that rules out a bounce.
   std::optional<UncommandedOpening> find_uncommanded_opening(const PointSample& sample,
                                                              TimePoint received_at) const;
 
@@ -108,6 +112,10 @@ class OpeningTracker {
   TimePoint invalid_at_{};
   /// If the present closed position can be a bounce, when that must end. Otherwise the epoch.
   TimePoint bounce_deadline_{};
+  /// An open position until then can be a bounce of the last close.
+  TimePoint close_steady_at_{};
+  /// Whether the present opening began by then with no command, and has not yet outlasted it.
+  bool may_be_open_by_bounce_ = false;
   /// The operation counter before the trip.
   std::optional<std::uint32_t> closed_count_;
   /// The operation counter with the latest open position.

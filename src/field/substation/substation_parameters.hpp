@@ -77,8 +77,6 @@ struct SubstationParameters {
 
   /// A slow mechanism, or a slow report of its position, can lag a command's expiry by this long.
   static constexpr Duration max_opening_lag = 1s;
-  /// An auxiliary contact is steady this long after its first change.
-  static constexpr Duration max_bounce_time = 100ms;
   /// A trip command gets an outcome only if the position was unknown for at most this long before.
   static constexpr Duration max_position_gap = 5s;
   static constexpr Duration close_retry_interval = 2s;

@@ -7,7 +7,6 @@
 #include "net/goose/goose_parameters.hpp"
 
 namespace ras::goose {
-namespace {}  // namespace
 
 CommandPublisher::CommandPublisher(const Publication& publication, Duration min_interval,
                                    Duration max_interval, TimePoint now,
@@ -15,8 +14,7 @@ CommandPublisher::CommandPublisher(const Publication& publication, Duration min_
     : actuators_(publication.list_actuators()),
       is_test_(publication.is_test),
       commands_(actuators_.size()),
-      is_unanswered_(actuators_.size()),
-      positions_(actuators_.size()),
+      answers_(actuators_.size()),
       publisher_(publication.block, actuators_.size() * members_per_command,
                  {min_interval, max_interval, publication.is_test}) {
   publisher_.reset_counters(last_state_number);
@@ -36,28 +34,43 @@ bool CommandPublisher::set_command(const BreakerCommand& command) {
   const auto index = static_cast<std::size_t>(std::ranges::find(actuators_, command.actuator) -
                                               actuators_.begin());
   commands_[index] = command;
-  is_unanswered_[index] = !is_test_;
+  answers_[index].is_missing = !is_test_;
+  answers_[index].withdraw_at = no_deadline;
   has_changed_ = true;
   return true;
 }
 
-void CommandPublisher::observe_position(const PointSample& sample) {
+void CommandPublisher::observe_position(const PointSample& sample, TimePoint now) {
   for (std::size_t index = 0; index < commands_.size(); ++index) {
     if (sample.point != get_point(actuators_[index])) {
       continue;
     }
+    Answer& answer = answers_[index];
     const auto position = sample.is_valid ? std::optional(sample.is_closed) : std::nullopt;
-    const bool has_moved = std::exchange(positions_[index], position) != position;
-    std::optional<BreakerCommand>& command = commands_[index];
-    if (!command || !position) {
+    const std::optional<bool> previous = std::exchange(answer.is_closed, position);
+    if (!position) {
       continue;
     }
-    is_unanswered_[index] = *position != (command->action == BreakerAction::close);
+    const std::optional<BreakerCommand>& command = commands_[index];
+    answer.is_missing = command && *position != (command->action == BreakerAction::close);
     // A breaker that was in the commanded position already can still be leaving it.
-    if (has_moved && !is_unanswered_[index] && !is_test_) {
-      command.reset();
-      has_changed_ = true;
+    if (previous == position) {
+      continue;
     }
+    const bool is_executed = command && !answer.is_missing && !is_test_;
+    answer.withdraw_at = is_executed ? std::max(now, answer.steady_at) : no_deadline;
+    withdraw_due_command(index, now);
+    if (std::exchange(answer.has_had_position, true)) {
+      answer.steady_at = now + GooseParameters::max_bounce_time;
+    }
+  }
+}
+
+void CommandPublisher::withdraw_due_command(std::size_t index, TimePoint now) {
+  std::optional<BreakerCommand>& command = commands_[index];
+  if (command && std::min(command->expires_at, answers_[index].withdraw_at) <= now) {
+    command.reset();
+    has_changed_ = true;
   }
 }
 
@@ -73,8 +86,10 @@ bool CommandPublisher::has_command_for(PointId point) const {
 
 TimePoint CommandPublisher::get_deadline() const {
   TimePoint deadline = publisher_.get_deadline();
-  for (const auto& command : commands_) {
-    deadline = std::min(deadline, command ? command->expires_at : no_deadline);
+  for (std::size_t index = 0; index < commands_.size(); ++index) {
+    if (const std::optional<BreakerCommand>& command = commands_[index]) {
+      deadline = std::min({deadline, command->expires_at, answers_[index].withdraw_at});
+    }
   }
   return deadline;
 }
@@ -83,13 +98,10 @@ std::optional<Pdu> CommandPublisher::poll_message(TimePoint now) {
   TimePoint last_expiry = now;
   bool is_unanswered = false;
   for (std::size_t index = 0; index < commands_.size(); ++index) {
-    std::optional<BreakerCommand>& command = commands_[index];
-    if (command && command->expires_at <= now) {
-      command.reset();
-      has_changed_ = true;
-    } else if (command) {
+    withdraw_due_command(index, now);
+    if (const std::optional<BreakerCommand>& command = commands_[index]) {
       last_expiry = std::max(last_expiry, command->expires_at);
-      is_unanswered |= is_unanswered_[index];
+      is_unanswered |= answers_[index].is_missing;
     }
   }
   if (has_changed_) {
@@ -117,6 +129,10 @@ void CommandPublisher::shift_deadlines(Duration step) {
     if (command) {
       command->expires_at += step;
     }
+  }
+  for (Answer& answer : answers_) {
+    answer.steady_at += step;
+    answer.withdraw_at += answer.withdraw_at == no_deadline ? Duration{} : step;
   }
 }
 

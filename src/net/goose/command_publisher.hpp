@@ -18,7 +18,8 @@ class CommandPublisher {
   bool set_command(const BreakerCommand& command);
   /// A real command is repeated at min_interval until its breaker reports the commanded position.
   /// A move into that position withdraws it, so that it cannot operate the breaker a second time.
-  void observe_position(const PointSample& sample);
+  /// A move that can be a bounce of the opposite one does so only once it has outlasted that.
+  void observe_position(const PointSample& sample, TimePoint now);
   /// Whether poll_message has a new state to send.
   bool has_changed() const { return has_changed_; }
   bool has_command() const;
@@ -33,16 +34,28 @@ class CommandPublisher {
   void shift_deadlines(Duration step);
 
  private:
+  /// A breaker's position, and its answer to its command.
+  struct Answer {
+    /// nullopt without a valid position.
+    std::optional<bool> is_closed;
+    bool has_had_position = false;
+    /// The breaker has not reported the commanded position yet.
+    bool is_missing = false;
+    /// The last move can bounce until then.
+    TimePoint steady_at{};
+    /// When the command is withdrawn as executed, unless the position changes.
+    TimePoint withdraw_at = no_deadline;
+  };
+
+  void withdraw_due_command(std::size_t index, TimePoint now);
   void start_state(TimePoint now);
 
   std::vector<ActuatorId> actuators_;
   bool is_test_;
   /// Parallel to actuators_.
   std::vector<std::optional<BreakerCommand>> commands_;
-  /// Parallel to actuators_: the breaker has not reported the commanded position yet.
-  std::vector<bool> is_unanswered_;
-  /// Parallel to actuators_: whether the breaker is closed, or nullopt without a valid position.
-  std::vector<std::optional<bool>> positions_;
+  /// Parallel to actuators_.
+  std::vector<Answer> answers_;
   std::vector<Member> members_;
   Publisher publisher_;
   bool has_changed_ = false;

@@ -11,6 +11,8 @@ struct GooseParameters {
   /// A message outlives its commands by this long, which leaves time for their withdrawal to
   /// arrive.
   static constexpr Duration withdrawal_time = 100ms;
+  /// An auxiliary contact is steady this long after its first change.
+  static constexpr Duration max_bounce_time = 100ms;
 
   // message_order
 

@@ -73,10 +73,10 @@ struct StationLan::State {
     }
   }
 
-  void observe_positions(std::span<const PointSample> positions) {
+  void observe_positions(std::span<const PointSample> positions, TimePoint now) {
     for (goose::CommandPublisher& publisher : publishers) {
       for (const PointSample& sample : positions) {
-        publisher.observe_position(sample);
+        publisher.observe_position(sample, now);
       }
     }
   }
@@ -94,7 +94,7 @@ struct StationLan::State {
     } else {
       port.add_tag_size(received.tag_size);
     }
-    observe_positions(result.samples);
+    observe_positions(result.samples, now);
     if (RelayMessage relay_message = result.relay_message;
         !result.samples.empty() || !relay_message.readings.empty()) {
       // Copied, because the batch can hold a later message of the same subscription.
@@ -224,7 +224,7 @@ std::span<const StationMessage> StationLan::handle_timers(TimePoint now) {
   state_->messages.clear();
   for (goose::Subscriber& subscriber : state_->subscribers) {
     if (const auto samples = subscriber.handle_timer(now); !samples.empty()) {
-      state_->observe_positions(samples);
+      state_->observe_positions(samples, now);
       state_->messages.push_back({samples});
     }
   }

@@ -328,9 +328,11 @@ TimePoint NodeClock::get_release_time(const EventRecord& event, TimePoint now) c
   if (event.hold <= Duration{} || now < event.detected_at - timing::arrival_bound) {
     return now;
   }
-  // A late report's deadline counts from its sending, but its hold must end within its life.
+  // A late report's deadline counts from its sending, but the command that follows its hold must
+  // last for the breaker's time within the event's life.
   const Duration send_delay =
-      std::clamp(event.send_delay, Duration{}, timing::event_life - timing::trip_deadline);
+      std::max(Duration{}, std::min(event.send_delay, timing::event_life - timing::breaker_time -
+                                                          timing::arrival_bound));
   const Duration max_hold =
       std::min(timing::arrival_bound, timing::trip_deadline - command_margin - get_max_lag(event));
   return event.detected_at + std::min(event.hold, send_delay + max_hold);

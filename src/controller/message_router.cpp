@@ -107,6 +107,10 @@ MessageRouter::Verdict MessageRouter::handle_notice(NodeId sender, const EventNo
       !has_valid_origin(components_.state.get_history(), notice.event, now)) {
     return DropCause::unauthorized;
   }
+  // A substation that needs the controllers' repeat can lack the earlier events too.
+  if (!notice.episode_digests.empty()) {
+    return std::nullopt;
+  }
   // A report that may be misdated is left to its detector's confirmation.
   const auto is_date_credible = [&](const EventRecord& report) {
     const Duration age = now - report.detected_at;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "field/field_node_parameters.hpp"
+#include "scheme/protocol/episode_digests.hpp"
 #include "scheme/protocol/event_time.hpp"
 #include "scheme/protocol/timing.hpp"
 
@@ -107,7 +108,8 @@ void FieldNode::handle_notice(NodeId sender, const EventNotice& notice, TimePoin
     }
   }
   // In the log it would become live, or count as an open event, once its date had come.
-  if (clock_.is_in_future(notice.event.detected_at, now)) {
+  if (clock_.is_in_future(notice.event.detected_at, now) ||
+      !has_episode_records(events_, notice.episode_digests)) {
     return;
   }
   if (!notice.event.id.is_test) {
@@ -163,16 +165,18 @@ bool FieldNode::may_lack_open_events(TimePoint now) const {
          clock_.get_start_time();
 }
 
-bool FieldNode::has_new_record(const EventNotice& notice, TimePoint now) const {
-  const auto is_new = [&](const EventRecord& event) {
-    return events_.would_change(event, get_decision_time(now));
-  };
+bool FieldNode::is_record_new(const EventRecord& record, Duration monotonic) const {
+  return events_.would_change(record, get_decision_time(get_time(monotonic)));
+}
+
+bool FieldNode::has_new_record(const EventNotice& notice, Duration monotonic) const {
+  const auto is_new = [&](const EventRecord& event) { return is_record_new(event, monotonic); };
   return is_new(notice.event) || std::ranges::any_of(notice.episode, is_new);
 }
 
 bool FieldNode::drop_if_redundant(const EventNotice& notice, Duration monotonic) {
   const TimePoint now = get_time(monotonic);
-  if (!notice.event.id.is_test && has_new_record(notice, now)) {
+  if (!notice.event.id.is_test && has_new_record(notice, monotonic)) {
     return false;
   }
   if (now > notice.event.detected_at + timing::event_life) {

@@ -58,6 +58,8 @@ class FieldNode {
   /// Returns whether the notice would change nothing, so that its signature need not be checked.
   /// One that has also expired is counted.
   bool drop_if_redundant(const EventNotice& notice, Duration monotonic);
+  /// Whether the record would change the event log.
+  bool is_record_new(const EventRecord& record, Duration monotonic) const;
   /// Whether no subset of the records, which are not empty, would make the node act. It changes no
   /// state, so the records need not be authentic.
   virtual bool is_unaffected_by(std::span<const EventRecord> /*unverified*/) { return false; }
@@ -137,7 +139,7 @@ class FieldNode {
   TimePoint get_decision_time(TimePoint now) const;
   /// False if a detector has made the record for a contingency that its site does not watch.
   bool has_valid_origin(const EventRecord& event) const;
-  bool has_new_record(const EventNotice& notice, TimePoint now) const;
+  bool has_new_record(const EventNotice& notice, Duration monotonic) const;
   void handle_notice(NodeId sender, const EventNotice& notice, TimePoint now);
   void add_missed_events(const LossHistory& history, TimePoint now);
   void request_carried_tables(TimePoint now);

@@ -72,6 +72,21 @@ TEST_F(SignedReports, EarlierEventWithItsOwnSitesSignatureIsShedFor) {
               Contains(first_event_trip));
 }
 
+TEST_F(SignedReports, RedundantEarlierEventIsRemovedWithNoSignatureCheck) {
+  EventRecord earlier = sign_record(make_event(0, 5, 30ms), detector_a);
+  deliver(detector_a, EventNotice{earlier});
+  earlier.origin->signature = Signature{};
+  const Bytes datagram = seal_as(
+      other_detector, EventNotice{attribute_record(make_event(2, 5), other_detector), {earlier}});
+  Authenticator receiver = make_node(node->get_id(), masters);
+  EXPECT_EQ(receiver.open(datagram, received), DropCause::bad_authenticator);
+  const auto is_redundant = [&](const EventRecord& record) {
+    return !node->is_record_new(record, now);
+  };
+  EXPECT_EQ(receiver.open(datagram, received, is_redundant), std::nullopt);
+  EXPECT_THAT(std::get<EventNotice>(received.message).episode, IsEmpty());
+}
+
 class PathNotices : public SignedReports {
  protected:
   Bytes seal_for(std::uint32_t substation, NodeId sender, const EventNotice& sent) const {

@@ -175,7 +175,10 @@ void FieldDaemon::open_unless_redundant(ByteView notice) {
 void FieldDaemon::open_datagram(ByteView datagram, std::optional<TimePoint> received_at) {
   ReceivedMessage other;
   ReceivedMessage& received = is_event_notice(datagram) ? last_notice_ : other;
-  if (const auto cause = authenticator_.open(datagram, received)) {
+  const auto is_redundant = [this, monotonic = read_monotonic_clock()](const EventRecord& record) {
+    return !node_.is_record_new(record, monotonic);
+  };
+  if (const auto cause = authenticator_.open(datagram, received, std::cref(is_redundant))) {
     node_.count_drop(*cause);
     return;
   }

@@ -13,7 +13,7 @@ class RecentDatagrams {
  public:
   using Fingerprint = std::uint64_t;
 
-  explicit RecentDatagrams(std::size_t capacity = 16);
+  explicit RecentDatagrams(std::size_t capacity = 64);
 
   Fingerprint compute_fingerprint(ByteView datagram) const;
   bool contains(Fingerprint fingerprint, Duration monotonic) const;

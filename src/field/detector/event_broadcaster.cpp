@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "field/detector/event_targets.hpp"
+#include "scheme/protocol/episode_digests.hpp"
 #include "scheme/protocol/frame.hpp"
 #include "scheme/protocol/handover.hpp"
 #include "scheme/protocol/target_bitmap.hpp"
@@ -19,24 +20,49 @@ struct Round {
   BitmapPlanes bitmap_planes;
   /// Without multicast, the other rounds go only to the nodes that are likely to act.
   bool is_for_all_nodes;
+  /// Which copies carry the earlier events in a storm, if those exceed one datagram. The others
+  /// have digests. Otherwise 50 losses a second would take twice the rate of a 10 Mbit/s link.
+  BitmapPlanes storm_episode_planes;
 };
+
+/// Within timing::event_life.
+constexpr std::size_t min_storm_event_count = 7;
 
 /// Three rounds fit in the 20 ms that the longest path leaves; the rest outlast a burst of loss.
 /// The second follows closely, so that one lost copy costs little and one wake-up often reads both.
 /// journal/event-repeats.md has the alternatives.
-constexpr std::array<Round, 5> rounds = {{{0ms, BitmapPlanes::none, true},
-                                          {1ms, BitmapPlanes::own, false},
-                                          {11ms, BitmapPlanes::other, true},
-                                          {40ms, BitmapPlanes::both, false},
-                                          {160ms, BitmapPlanes::both, true}}};
+constexpr std::array<Round, 5> rounds = {{{0ms, BitmapPlanes::none, true, BitmapPlanes::both},
+                                          {1ms, BitmapPlanes::own, false, BitmapPlanes::none},
+                                          {11ms, BitmapPlanes::other, true, BitmapPlanes::other},
+                                          {40ms, BitmapPlanes::both, false, BitmapPlanes::none},
+                                          {160ms, BitmapPlanes::both, true, BitmapPlanes::own}}};
+
+/// A mask of Planes, which can be empty.
+unsigned get_plane_mask(BitmapPlanes selection, NodeId detector) {
+  const unsigned own_mask = 1U << detector.index % plane_count;
+  const std::array masks = {0U, own_mask, own_mask ^ 3U, 3U};
+  return masks.at(static_cast<std::size_t>(selection));
+}
+
+bool may_send_digests(const TableStore& tables) {
+  const CachedTable* const newest = tables.find_newest();
+  return newest != nullptr && newest->header.format_level >= FormatLevel::level_2;
+}
 
 /// A second copy straight after the first makes a lost or delayed packet cost only its own time on
-/// the link. An event that is held with no candidates would gain nothing.
-void duplicate_unheld_notices(std::vector<OutgoingMessage>& messages, std::size_t first_index) {
+/// the link. An event that is held with no candidates would gain nothing. The first copy needs
+/// only the digests of the earlier events, each of which would delay it by 0.2 ms on 10 Mbit/s
+/// links.
+void duplicate_unheld_notices(std::vector<OutgoingMessage>& messages, std::size_t first_index,
+                              bool uses_digests) {
   for (std::size_t index = first_index, end = messages.size(); index < end; ++index) {
     if (const EventRecord& event = std::get<EventNotice>(messages[index].message).event;
         event.hold == Duration{} || event.candidate_mask != 0) {
       messages.push_back(messages[index]);
+      if (uses_digests) {
+        auto& first = std::get<EventNotice>(messages[index].message);
+        first.episode_digests = compute_episode_digests(std::exchange(first.episode, {}));
+      }
     }
   }
 }
@@ -81,6 +107,30 @@ void send_omitted_events(std::span<const EventRecord> events, const EventNotice&
     EventNotice notice{sent.event, std::move(omitted), {}, sent.pre_fault_kw};
     omitted = trim_notice(notice);
     messages.push_back({Destination::to_everyone(), std::move(notice)});
+  }
+}
+
+/// Gives the copies on the planes outside full_mask only the digests of the earlier events. The
+/// messages from first_index on are one round, whose first omitted_count have only earlier events.
+void shorten_round(std::span<const EventRecord> events, unsigned full_mask, std::size_t first_index,
+                   std::size_t omitted_count, std::vector<OutgoingMessage>& messages) {
+  const auto first = messages.begin() + static_cast<std::ptrdiff_t>(first_index);
+  std::vector<OutgoingMessage> round(std::make_move_iterator(first),
+                                     std::make_move_iterator(messages.end()));
+  messages.erase(first, messages.end());
+  for (std::size_t index = 0; index < round.size(); ++index) {
+    OutgoingMessage& copy = round[index];
+    const auto mask = static_cast<unsigned>(copy.planes);
+    if ((mask & full_mask) != 0) {
+      messages.emplace_back(copy).planes = static_cast<Planes>(mask & full_mask);
+    }
+    if ((mask & ~full_mask) != 0 && index >= omitted_count) {
+      auto& notice = std::get<EventNotice>(copy.message);
+      notice.episode.clear();
+      notice.episode_digests = compute_episode_digests(list_earlier_events(events));
+      copy.planes = static_cast<Planes>(mask & ~full_mask);
+      messages.push_back(std::move(copy));
+    }
   }
 }
 
@@ -157,7 +207,7 @@ void EventBroadcaster::handle_timer(const EventLog& events, const TableStore& ta
     }
   }
   if (has_first_round && has_multicast_) {
-    duplicate_unheld_notices(messages, initial_count);
+    duplicate_unheld_notices(messages, initial_count, may_send_digests(tables));
   }
   std::erase_if(broadcasts_,
                 [](const Broadcast& broadcast) { return broadcast.round == rounds.size(); });
@@ -184,6 +234,7 @@ void EventBroadcaster::send_round(Broadcast& broadcast, const EventLog& events,
   }
   // Before the notice, so that a substation which has missed them knows them when it acts. The
   // first round does not wait behind them.
+  const std::size_t first_index = messages.size();
   if (broadcast.round > 0) {
     const bool has_only_bitmaps = selection == BitmapPlanes::both && !broadcast.bitmaps.empty();
     send_omitted_events(relayed,
@@ -191,20 +242,22 @@ void EventBroadcaster::send_round(Broadcast& broadcast, const EventLog& events,
                                     has_only_bitmaps ? broadcast.bitmaps.front() : TargetBitmap{}),
                         messages);
   }
-  if (selection == BitmapPlanes::none || broadcast.bitmaps.empty()) {
-    messages.push_back({Destination::to_everyone(), make_notice(relayed, broadcast.pre_fault_kw)});
-    return;
-  }
-  Planes bitmap_planes = Planes::both;
-  if (selection != BitmapPlanes::both) {
-    const bool is_bitmap_on_a = (self_.index % 2 == 0) == (selection == BitmapPlanes::own);
-    bitmap_planes = is_bitmap_on_a ? Planes::a : Planes::b;
+  const std::size_t omitted_count = messages.size() - first_index;
+  const unsigned bitmap_mask = broadcast.bitmaps.empty() ? 0 : get_plane_mask(selection, self_);
+  if (const unsigned plain_mask = bitmap_mask ^ 3U; plain_mask != 0) {
     messages.push_back({Destination::to_everyone(), make_notice(relayed, broadcast.pre_fault_kw),
-                        is_bitmap_on_a ? Planes::b : Planes::a});
+                        static_cast<Planes>(plain_mask)});
   }
-  for (const TargetBitmap& bitmap : broadcast.bitmaps) {
+  for (std::size_t index = 0; bitmap_mask != 0 && index < broadcast.bitmaps.size(); ++index) {
     messages.push_back({Destination::to_everyone(),
-                        make_notice(relayed, broadcast.pre_fault_kw, bitmap), bitmap_planes});
+                        make_notice(relayed, broadcast.pre_fault_kw, broadcast.bitmaps[index]),
+                        static_cast<Planes>(bitmap_mask)});
+  }
+  if (omitted_count > 0 && has_multicast_ && may_send_digests(tables) &&
+      events.find_events_since(report->detected_at - timing::event_life).size() >=
+          min_storm_event_count) {
+    shorten_round(relayed, get_plane_mask(rounds[broadcast.round].storm_episode_planes, self_),
+                  first_index, omitted_count, messages);
   }
 }
 

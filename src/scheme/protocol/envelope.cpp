@@ -134,6 +134,7 @@ Message make_notice_buffer() {
   EventNotice notice;
   notice.episode.reserve(EventNotice::max_episode_size);
   notice.targets.bits.reserve(max_datagram_size);
+  notice.episode_digests.reserve(EventNotice::max_episode_size);
   return notice;
 }
 
@@ -196,7 +197,8 @@ std::variant<ReceivedMessage, DropCause> Authenticator::open(ByteView datagram) 
   return received;
 }
 
-std::optional<DropCause> Authenticator::open(ByteView datagram, ReceivedMessage& received) {
+std::optional<DropCause> Authenticator::open(ByteView datagram, ReceivedMessage& received,
+                                             const RecordFilter& is_redundant) {
   const auto frame = split_frame(datagram, state_->self.role);
   if (!frame) {
     return DropCause::malformed;
@@ -208,6 +210,10 @@ std::optional<DropCause> Authenticator::open(ByteView datagram, ReceivedMessage&
     return DropCause::malformed;
   }
   received.sender = frame->sender;
+  if (auto* const notice = std::get_if<EventNotice>(&received.message);
+      notice != nullptr && is_redundant) {
+    std::erase_if(notice->episode, std::cref(is_redundant));
+  }
   return state_->verify_content(*frame, received.message);
 }
 

@@ -2,6 +2,7 @@
 
 // Authentication and encoding of WAN datagrams; docs/reference/protocol.md gives the layout.
 
+#include <functional>
 #include <memory>
 
 #include "scheme/protocol/keys.hpp"
@@ -28,6 +29,8 @@ Message make_notice_buffer();
 /// Seals and opens one node's datagrams. Not thread-safe: give each thread its own.
 class Authenticator {
  public:
+  using RecordFilter = std::function<bool(const EventRecord&)>;
+
   Authenticator(NodeId self, const KeyRing& keys);
   Authenticator(Authenticator&&) noexcept;
   Authenticator& operator=(Authenticator&&) noexcept;
@@ -49,8 +52,10 @@ class Authenticator {
   /// send its type. The caller checks that the sender owns the feeders, points or contingencies
   /// that the message names.
   std::variant<ReceivedMessage, DropCause> open(ByteView datagram);
-  /// The same into received, whose storage a notice reuses.
-  std::optional<DropCause> open(ByteView datagram, ReceivedMessage& received);
+  /// The same into received, whose storage a notice reuses. A notice's earlier events that satisfy
+  /// is_redundant are removed, with no check of their signatures.
+  std::optional<DropCause> open(ByteView datagram, ReceivedMessage& received,
+                                const RecordFilter& is_redundant = {});
 
   /// Signs a statement of protocol/certificates.hpp under one of the ring's epochs.
   Signature sign_statement(std::uint8_t epoch, ByteView statement);

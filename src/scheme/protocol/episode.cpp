@@ -134,7 +134,7 @@ void EventLog::reset_states(TimePoint changed_at) {
 
 const EventRecord* EventLog::find_loss(const EventRecord& report) const {
   for (const EventRecord& known : events_ | std::views::reverse) {
-    if (is_same_loss(report, known)) {
+    if (known.id.contingency == report.id.contingency && is_same_loss(report, known)) {
       return &known;
     }
     if (!report.id.is_test && known.detected_at + timing::loss_window < report.detected_at) {

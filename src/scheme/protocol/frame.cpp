@@ -98,8 +98,10 @@ EventNotice& reset_notice(Message& message) {
   }
   notice->episode.clear();
   notice->targets.bits.clear();
+  notice->episode_digests.clear();
   return *notice = {.episode = std::move(notice->episode),
-                    .targets = {.bits = std::move(notice->targets.bits)}};
+                    .targets = {.bits = std::move(notice->targets.bits)},
+                    .episode_digests = std::move(notice->episode_digests)};
 }
 
 bool decode_origins(const msgpack::object_array& origins, Message& message) {

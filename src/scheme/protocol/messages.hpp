@@ -161,8 +161,10 @@ struct EventNotice {
   std::optional<std::int32_t> pre_fault_kw;
   /// Not sent: how long the notice has waited at its recipient. See protocol/queue_time.hpp.
   Duration queue_time{};
+  /// From format level 2, in place of episode: see protocol/episode_digests.hpp.
+  std::vector<std::uint32_t> episode_digests;
 
-  RAS_FIELDS(event, episode, targets, pre_fault_kw)
+  RAS_FIELDS(event, episode, targets, pre_fault_kw, episode_digests)
 };
 
 /// Substation or detector to the controllers: the samples of one station LAN message.

@@ -13,8 +13,9 @@ struct PayloadKeys {
 
   /// Equal for the datagrams that carry the same message.
   std::size_t message = 0;
-  /// Equal for the notices of one event; absent for any other message.
-  std::optional<std::size_t> event;
+  /// For a notice: a key of its event, of each earlier one that can still be in flight, and of its
+  /// top-up. The reports of one event have equal keys unless they differ in their table or hold.
+  std::shared_ptr<const std::vector<std::size_t>> reports;
   EventId event_id;
   bool has_bitmap = false;
 };
@@ -25,6 +26,8 @@ class CopyTracker {
   /// Notes a delivery that has just been drawn. Returns whether one with the same key is due at its
   /// node before it.
   bool note_delivery(const Delivery& delivery, std::size_t key);
+  /// The same result for a delivery that was noted, including those that were drawn after it.
+  bool is_preceded(const Delivery& delivery, std::size_t key) const;
 
  private:
   struct Entry {

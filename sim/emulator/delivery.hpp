@@ -25,8 +25,8 @@ std::shared_ptr<const Packet> share_packet(Packet packet);
 /// The order in which a core that is behind sends protection datagrams.
 enum class CopyKind : std::uint8_t {
   first,
-  /// A first copy that a trip rarely depends on: it is for a detector, or it adds a bitmap to an
-  /// event that its substation is due earlier.
+  /// A first copy that a trip rarely depends on: it is for a detector, or its substation is due
+  /// earlier notices of the same events, with the same table, hold and top-up.
   secondary,
   /// Its node is due the same message earlier.
   repeat
@@ -40,6 +40,8 @@ struct Delivery {
   bool has_crossed_link = false;
   CopyKind kind = CopyKind::first;
   std::shared_ptr<const Packet> packet;
+  /// Set in a substation's notice of CopyKind::first: PayloadKeys::reports.
+  std::shared_ptr<const std::vector<std::size_t>> report_keys;
 };
 
 }  // namespace ras::sim

@@ -1,6 +1,7 @@
 #include "sim/emulator/delivery_queue.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "field/daemon/path_supervision.hpp"
 #include "scheme/protocol/frame.hpp"
@@ -72,15 +73,30 @@ void DeliveryQueue::add(const std::shared_ptr<const Packet>& packet,
   }
 }
 
-CopyKind DeliveryQueue::classify_delivery(const Delivery& delivery, const PayloadKeys& keys) {
-  const bool is_event_known = keys.event && events_.note_delivery(delivery, *keys.event);
-  if (messages_.note_delivery(delivery, keys.message)) {
-    return CopyKind::repeat;
-  }
+void DeliveryQueue::classify_delivery(Delivery& delivery, const PayloadKeys& keys) {
   const Role role = delivery.packet->model->get_plan().get_node(delivery.destination).role;
-  const bool is_secondary =
-      role == Role::detector || (role == Role::substation && keys.has_bitmap && is_event_known);
-  return is_secondary ? CopyKind::secondary : CopyKind::first;
+  if (messages_.note_delivery(delivery, keys.message)) {
+    delivery.kind = CopyKind::repeat;
+  } else if (role == Role::detector) {
+    delivery.kind = CopyKind::secondary;
+  } else if (role == Role::substation && keys.reports) {
+    delivery.kind = CopyKind::secondary;
+    for (const std::size_t key : *keys.reports) {
+      if (!reports_.note_delivery(delivery, key)) {
+        delivery.kind = CopyKind::first;
+        delivery.report_keys = keys.reports;
+      }
+    }
+  }
+}
+
+// The paths' delays differ, so a copy that was sent later can have overtaken this one.
+void DeliveryQueue::review_kind(Delivery& delivery) const {
+  if (const auto keys = std::exchange(delivery.report_keys, nullptr);
+      keys && std::ranges::all_of(
+                  *keys, [&](std::size_t key) { return reports_.is_preceded(delivery, key); })) {
+    delivery.kind = CopyKind::secondary;
+  }
 }
 
 void DeliveryQueue::add_copy(const std::shared_ptr<const Packet>& packet,
@@ -97,7 +113,7 @@ void DeliveryQueue::add_copy(const std::shared_ptr<const Packet>& packet,
   const int copy_count = draw_fraction() * 100 < model.get_settings().duplicate_percent ? 2 : 1;
   for (int copy = 0; copy < copy_count; ++copy) {
     const LinkTime arrival = packet->departure + model.get_packet_delay(path, draw_fraction());
-    if (keys && keys->event) {
+    if (keys && keys->reports) {
       drops_.add_copy(keys->event_id, keys->has_bitmap, path,
                       TimePoint(std::chrono::floor<Duration>(arrival)), is_lost);
     }
@@ -116,7 +132,7 @@ void DeliveryQueue::add_copy(const std::shared_ptr<const Packet>& packet,
     } else if (probe_type) {
       delivery.kind = CopyKind::secondary;
     } else if (keys) {
-      delivery.kind = classify_delivery(delivery, *keys);
+      classify_delivery(delivery, *keys);
     }
     push(std::move(delivery));
   }
@@ -149,6 +165,7 @@ std::optional<Delivery> DeliveryQueue::pop_due(LinkTime now) {
     Delivery delivery = calendar_.pop_earliest();
     if (has_lanes()) {
       get_lane(delivery.kind).due_times.pop();
+      review_kind(delivery);
     }
     if (!delivery.has_crossed_link && !cross_downlink(delivery)) {
       continue;

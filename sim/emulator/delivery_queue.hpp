@@ -47,7 +47,9 @@ class DeliveryQueue {
   bool has_lanes() const { return traffic_class_ == TrafficClass::protection; }
   void add_copy(const std::shared_ptr<const Packet>& packet, const std::optional<PayloadKeys>& keys,
                 std::uint32_t destination);
-  CopyKind classify_delivery(const Delivery& delivery, const PayloadKeys& keys);
+  void classify_delivery(Delivery& delivery, const PayloadKeys& keys);
+  /// Call when the delivery is first due.
+  void review_kind(Delivery& delivery) const;
   std::optional<Delivery> pop_due(LinkTime now);
   double draw_fraction();
   void push(Delivery delivery);
@@ -60,7 +62,7 @@ class DeliveryQueue {
   std::uint64_t random_key_;
   DeliveryCalendar calendar_;
   CopyTracker messages_;
-  CopyTracker events_;
+  CopyTracker reports_;
   DropLog drops_;
   std::array<Lane, 3> lanes_;
 };

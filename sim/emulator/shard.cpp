@@ -161,13 +161,13 @@ void Shard::run_first_copies() {
       const std::lock_guard lock(queue_mutex_);
       const LinkTime repeat_deadline = get_repeat_deadline();
       std::ranges::for_each(packets, std::bind_front(&Shard::replicate_packet, this));
-      if (get_repeat_deadline() < repeat_deadline) {
-        repeat_deadline_changed_.notify_all();
-      }
       const LinkTime now = read_link_clock();
       queue_.take_leading_nodes(now, CopyKind::first, batch);
       if (batch.empty() && get_promotion_time() <= now) {
         queue_.take_leading_nodes(now, CopyKind::secondary, batch);
+      }
+      if (get_repeat_deadline() < repeat_deadline) {
+        repeat_deadline_changed_.notify_all();
       }
       deadline = std::min(queue_.get_deadline(CopyKind::first), get_promotion_time());
     }

@@ -243,6 +243,36 @@ TEST(DeliveryQueue, ADetectorsCopyAndABitmapForAKnownEventAreSecondary) {
   EXPECT_EQ(classify_notice(substation_number, 8, {1}), CopyKind::first);
 }
 
+TEST(DeliveryQueue, OnlyNoticesThatCanChangeATripAreFirstCopies) {
+  const auto model = std::make_shared<NetworkModel>(
+      make_model({.min_delay_ms = 80, .loss_percent = 0, .substation_link_mbit_s = 1000}));
+  QueueFixture fixture;
+  const auto add_notice = [&](LinkTime offset, const EventNotice& notice) {
+    Bytes datagram;
+    encode_frame_content(notice, 0, {Role::detector, 0}, datagram);
+    datagram.resize(datagram.size() + sizeof(Signature));
+    fixture.queue.add(share_packet({1, 0, {}, start + offset, datagram, model}), std::array{3U});
+  };
+  const EventRecord earlier{.id = {5, 1}};
+  add_notice(20ms, {{.id = {7, 1}, .power_kw = 1}, {earlier}});
+  add_notice(10ms, {{.id = {7, 1}, .power_kw = 2}, {earlier}});
+  add_notice(30ms, {{.id = {7, 1}, .power_kw = 3}, {earlier}});
+  add_notice(40ms, {{.id = {7, 1}, .table = {.version = 9}}, {earlier}});
+  add_notice(50ms, {{.id = {7, 1}}, {earlier, {.id = {6, 1}}}});
+  const auto take_departures = [&](CopyKind kind) {
+    std::vector<Delivery> due;
+    fixture.queue.take_leading_nodes(start + 1s, kind, due);
+    std::vector<int> departures_ms;
+    departures_ms.reserve(due.size());
+    for (const Delivery& delivery : due) {
+      departures_ms.push_back(static_cast<int>((delivery.packet->departure - start) / 1ms));
+    }
+    return departures_ms;
+  };
+  EXPECT_EQ(take_departures(CopyKind::first), (std::vector{10, 40, 50}));
+  EXPECT_EQ(take_departures(CopyKind::secondary), (std::vector{20, 30}));
+}
+
 TEST(DeliveryQueue, CountsDeliveriesAsInFlightOnlyWhileNoneIsOverdue) {
   const auto model = std::make_shared<NetworkModel>(
       make_model({.min_delay_ms = 80, .loss_percent = 0, .substation_link_mbit_s = rate_mbit_s}));

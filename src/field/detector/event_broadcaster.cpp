@@ -225,12 +225,17 @@ void EventBroadcaster::send_round(Broadcast& broadcast, const EventLog& events,
   const auto relayed = find_relayed_events(events, prefix);
   // The partner may lack a table that is not settled, and cannot then supply its bitmap should this
   // detector fail between two rounds.
-  const BitmapPlanes selection =
-      broadcast.round == 0 && broadcast.event.hold >= timing::arrival_bound
-          ? BitmapPlanes::own
-          : rounds[broadcast.round].bitmap_planes;
+  BitmapPlanes selection = broadcast.round == 0 && broadcast.event.hold >= timing::arrival_bound
+                               ? BitmapPlanes::own
+                               : rounds[broadcast.round].bitmap_planes;
   if (selection != BitmapPlanes::none || !has_multicast_) {
     update_targets(broadcast, events, prefix, tables);
+  }
+  // Even a substation that holds the table can need a top-up's bitmap, so that takes the fastest
+  // path.
+  if (has_multicast_ && broadcast.round == 1 && !broadcast.bitmaps.empty() &&
+      broadcast.bitmaps.front().has_top_up) {
+    selection = BitmapPlanes::both;
   }
   // Before the notice, so that a substation which has missed them knows them when it acts. The
   // first round does not wait behind them.

@@ -31,7 +31,13 @@ RECOVERY_LIMIT_S = 10
 # A table period, with room for the timing of an urgent table.
 MAX_TABLE_GAP_US = 2.5e6
 # The audit does not know of the overload, so it also counts these.
-LATENESS_RULES = {"P2 trip deadline", "P3 first report", "P3 final report", "P6 tables flow"}
+LATENESS_RULES = {
+    "P2 trip deadline",
+    "P3 first report",
+    "P3 final report",
+    "P6 tables flow",
+    "P8 overload alarm",
+}
 
 
 def make_scenario(arguments: argparse.Namespace) -> Table:

@@ -26,6 +26,7 @@ class RosterTrackerTest : public testing::Test {
       for (OutgoingMessage& message : std::exchange(messages, {})) {
         if (std::holds_alternative<RosterPoll>(message.message)) {
           coordinators.insert(sender);
+          ++poll_count;
         }
         idle_at = std::max(idle_at, now) + service_time;
         in_flight.emplace_back(idle_at + 40ms, NodeId{Role::detector, sender}, std::move(message));
@@ -57,6 +58,7 @@ class RosterTrackerTest : public testing::Test {
   }();
   TimePoint now{1000s};
   TimePoint idle_at{};
+  std::size_t poll_count = 0;
   std::deque<RosterTracker> trackers;
   std::deque<std::tuple<TimePoint, NodeId, OutgoingMessage>> in_flight;
 };
@@ -75,6 +77,18 @@ TEST_F(RosterTrackerTest, PollsDoNotSustainABacklogOfTheNetwork) {
   run_for(20s, service_time);
   EXPECT_EQ(run_for(5s, service_time).size(), 1);
   EXPECT_LT(idle_at - now, 100ms);
+}
+
+TEST_F(RosterTrackerTest, DetectorsThatHearNoReplyPollSlowlyUntilOneComes) {
+  idle_at = now + 1h;
+  run_for(4s);
+  poll_count = 0;
+  run_for(10s);
+  EXPECT_LE(poll_count, detector_count * 10 * 20);
+  in_flight.clear();
+  idle_at = now;
+  run_for(5s);
+  EXPECT_EQ(run_for(5s).size(), 1);
 }
 
 }  // namespace

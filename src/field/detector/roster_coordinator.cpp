@@ -13,6 +13,8 @@ namespace {
 
 /// Polls take about half of a link of 10 Mbit/s, and one batch delays an event by its signatures.
 constexpr std::uint32_t poll_batch_size = 8;
+/// Prime, so that a few polls of the search span the zones, and it reaches every node.
+constexpr std::uint64_t search_stride = 104'729;
 /// One lost poll must not look like a split.
 constexpr std::uint32_t min_round_count = 2;
 constexpr std::uint32_t max_unanswered_round_count = 3;
@@ -63,6 +65,9 @@ Duration RosterCoordinator::compute_round_period() const {
 void RosterCoordinator::add_reply(NodeId sender, const RosterReply& reply, TimePoint now) {
   if (reply.recipient == self_ && reply.poll_sent_at <= now &&
       reply.poll_sent_at >= now - timing::scale_to_network(roster_poll_life)) {
+    if (state_.is_searching) {
+      reset();
+    }
     state_.members[sender] = {reply, state_.round};
   }
 }
@@ -77,10 +82,37 @@ RosterPoll RosterCoordinator::make_poll(NodeId node, TimePoint now) const {
   return poll;
 }
 
+void RosterCoordinator::send_poll(std::uint32_t index, TimePoint now,
+                                  std::vector<OutgoingMessage>& messages) const {
+  const NodeId node = index < layout_.detector_count
+                          ? NodeId{Role::detector, index}
+                          : NodeId{Role::substation, index - layout_.detector_count};
+  if (node != self_) {
+    messages.push_back({Destination::to_node(node), make_poll(node, now)});
+  }
+}
+
+// If the network delivers nothing, every detector is a coordinator. Their rounds would be a
+// quadratic load, which can keep that network or their hosts from recovering.
+void RosterCoordinator::search_for_member(TimePoint now, std::vector<OutgoingMessage>& messages) {
+  state_.is_searching = true;
+  state_.announced.emplace();
+  send_poll((self_.index + search_poll_count_++) * search_stride % count_nodes(), now, messages);
+  state_.due_at = now + DetectorParameters::search_poll_interval;
+}
+
 void RosterCoordinator::handle_timer(TimePoint now, TimePoint latest_loss_at,
                                      std::vector<OutgoingMessage>& messages) {
   if (now < state_.due_at) {
     return;
+  }
+  if (!state_.first_reply_deadline) {
+    state_.first_reply_deadline =
+        now + DetectorParameters::poll_batch_interval * (layout_.detector_count / poll_batch_size) +
+        timing::round_trip + DetectorParameters::reply_margin;
+  }
+  if (state_.members.empty() && now >= *state_.first_reply_deadline) {
+    return search_for_member(now, messages);
   }
   if (state_.polled_count >= count_nodes()) {
     return finish_round(now, latest_loss_at);
@@ -90,12 +122,7 @@ void RosterCoordinator::handle_timer(TimePoint now, TimePoint latest_loss_at,
   }
   const std::uint32_t end = std::min(state_.polled_count + poll_batch_size, count_nodes());
   for (std::uint32_t& index = state_.polled_count; index < end; ++index) {
-    const NodeId node = index < layout_.detector_count
-                            ? NodeId{Role::detector, index}
-                            : NodeId{Role::substation, index - layout_.detector_count};
-    if (node != self_) {
-      messages.push_back({Destination::to_node(node), make_poll(node, now)});
-    }
+    send_poll(index, now, messages);
   }
   state_.due_at =
       now + (end < count_nodes() ? DetectorParameters::poll_batch_interval

@@ -9,7 +9,8 @@ namespace ras {
 
 /// Polls the field nodes, and makes a roster of those that reply; see
 /// scheme/protocol/roster_messages.hpp. A round sends one poll to each node, detectors first. The
-/// round after a new roster carries its shares, and the one after that announces it.
+/// round after a new roster carries its shares, and the one after that announces it. While no
+/// node replies, the rounds give way to a slow search for one that does.
 class RosterCoordinator {
  public:
   /// layout must outlive this.
@@ -51,16 +52,23 @@ class RosterCoordinator {
     std::uint32_t polled_count = 0;
     TimePoint round_started_at{};
     TimePoint due_at{};
+    /// The replies of all detectors are due by then. Absent before the first poll.
+    std::optional<TimePoint> first_reply_deadline;
+    bool is_searching = false;
   };
 
   std::uint32_t count_nodes() const { return layout_.detector_count + layout_.substation_count; }
   RosterPoll make_poll(NodeId node, TimePoint now) const;
+  /// index counts the detectors first.
+  void send_poll(std::uint32_t index, TimePoint now, std::vector<OutgoingMessage>& messages) const;
+  void search_for_member(TimePoint now, std::vector<OutgoingMessage>& messages);
   void finish_round(TimePoint now, TimePoint latest_loss_at);
   Roster make_roster() const;
 
   const NodeId self_;
   const SchemeLayout& layout_;
   State state_;
+  std::uint64_t search_poll_count_ = 0;
 };
 
 }  // namespace ras

@@ -13,6 +13,7 @@
 #include "benchmarks/arming/live_grid.hpp"
 #include "benchmarks/arming/phase_times.hpp"
 #include "benchmarks/arming/table_quality.hpp"
+#include "benchmarks/multihost/push_meter.hpp"
 #include "controller/tables/table_calculator.hpp"
 #include "grid/grid_file.hpp"
 #include "scheme/protocol/timing.hpp"
@@ -109,6 +110,8 @@ class KeptTablesRun {
     for (const Computation& computation : leader_.handle_leader_table(result, inputs, now)) {
       start_background(computation, now);
     }
+    detector_meter_.add_table(stored->image, is_steady_);
+    substation_meter_.add_table(stored->image, is_steady_);
     history_.tables = {{stored->image.id, stored}};
     if (const std::size_t interval = arguments_.check_interval;
         period >= arguments_.warmup_count && interval > 0 && remaining_count % interval == 0) {
@@ -138,6 +141,8 @@ class KeptTablesRun {
                alarmed_counts_[1] / steady_count, alarmed_counts_[2] / steady_count);
     fmt::print("background_cpu_ms_per_period {:.0f} table_kb {:.0f} peak_mb {:.0f}\n",
                background_cpu_ms_ / steady_count, table_bytes_ / steady_count / 1000, peak_mb);
+    detector_meter_.print_results("detector");
+    substation_meter_.print_results("substation");
     for (std::size_t index = 0; index < totals_.size() && totals_[0].first.count > 0; ++index) {
       const auto& [kept, fresh] = totals_.at(index);
       fmt::print(
@@ -283,6 +288,8 @@ class KeptTablesRun {
   double background_cpu_ms_ = 0;
   double verified_count_ = 0;
   double table_bytes_ = 0;
+  PushMeter detector_meter_{std::nullopt};
+  PushMeter substation_meter_{find_largest_zone(model_)};
   std::array<double, ContingencySet::max_size> alarmed_counts_{};
   EntryChanges changes_;
   /// By size less 1: for the kept tables, and for the fresh ones.

@@ -87,9 +87,12 @@ void FieldProcess::handle_timer() {
 
 void FieldProcess::execute_actions() {
   FieldActions& actions = node_->get_actions();
-  for (TableDecoding& decoding : std::exchange(actions.decodings, {})) {
-    world_.table_decoder.decode_table(decoding, world_.get_time());
-    node_->handle_decoded_table(std::move(decoding), read_monotonic());
+  // A decoded table can complete a delta that refers to it.
+  while (!actions.decodings.empty()) {
+    for (TableDecoding& decoding : std::exchange(actions.decodings, {})) {
+      world_.table_decoder.decode_table(decoding, world_.get_time());
+      node_->handle_decoded_table(std::move(decoding), read_monotonic());
+    }
   }
   for (const BreakerCommand& command : actions.commands) {
     world_.plant.execute_command(command);

@@ -193,13 +193,19 @@ void FieldNode::erase_distant_events(TimePoint time) {
 }
 
 void FieldNode::handle_fragment(const TableFragment& fragment, TimePoint now) {
-  auto fragments = table_receiver_.add_fragment(fragment, now);
-  if (!fragments) {
-    return;
+  if (auto fragments = table_receiver_.add_fragment(fragment, now)) {
+    start_decoding(std::move(*fragments), now);
   }
-  const auto zone = zone_ ? std::optional<ZoneId>(fragments->back().section - 1) : std::nullopt;
-  TableDecoding decoding{std::make_shared<const std::vector<TableFragment>>(std::move(*fragments)),
-                         zone};
+}
+
+void FieldNode::start_decoding(std::vector<TableFragment> fragments, TimePoint now) {
+  const TableManifest manifest = fragments.front().manifest;
+  std::optional<ZoneId> zone;
+  for (const TableFragment& fragment : fragments) {
+    zone = zone_ && fragment.section < manifest.section_count ? fragment.section - 1 : zone;
+  }
+  TableDecoding decoding{std::make_shared<const std::vector<TableFragment>>(std::move(fragments)),
+                         zone, table_receiver_.find_base(manifest)};
   if (is_decoding_deferred_) {
     actions_.decodings.push_back(std::move(decoding));
   } else {
@@ -210,11 +216,19 @@ void FieldNode::handle_fragment(const TableFragment& fragment, TimePoint now) {
 
 void FieldNode::handle_decoded_table(TableDecoding decoding, Duration monotonic) {
   const TimePoint now = get_time(monotonic);
-  std::optional<CachedTable>& table = decoding.table;
-  if (!table) {
+  if (decoding.table) {
+    add_decoded_table(decoding, now);
+  } else {
     count_drop(DropCause::malformed);
-    return;
   }
+  for (std::vector<TableFragment>& successor : table_receiver_.add_contents(
+           decoding.fragments->front().manifest.table, decoding.contents, now)) {
+    start_decoding(std::move(successor), now);
+  }
+}
+
+void FieldNode::add_decoded_table(TableDecoding& decoding, TimePoint now) {
+  std::optional<CachedTable>& table = decoding.table;
   format_level_ = std::max(format_level_, table->header.format_level);
   if (table->id.version == default_version) {
     set_default_table(table->id);
@@ -236,7 +250,7 @@ void FieldNode::handle_decoded_table(TableDecoding decoding, Duration monotonic)
     erase_distant_events(newest.id.snapshot_time);
     request_carried_tables(now);
   }
-  process_table(*decoding.image, decoding.fragments, now);
+  process_table(decoding, now);
   update_status(now);
 }
 

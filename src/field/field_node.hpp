@@ -98,8 +98,7 @@ class FieldNode {
   virtual void complete_request(TableRequest& /*request*/) const {}
   virtual void complete_heartbeat(Heartbeat& /*heartbeat*/) {}
   /// Called once a version is in the store, or when a newer local default is complete.
-  virtual void process_table(const TableImage& image, const SharedFragments& fragments,
-                             TimePoint now) = 0;
+  virtual void process_table(const TableDecoding& decoding, TimePoint now) = 0;
   virtual void process_timer(TimePoint now) = 0;
   virtual TimePoint get_role_deadline() const = 0;
   /// When the earliest hold that process_timer has not yet ended is due.
@@ -141,6 +140,9 @@ class FieldNode {
   bool has_valid_origin(const EventRecord& event) const;
   bool has_new_record(const EventNotice& notice, Duration monotonic) const;
   void handle_notice(NodeId sender, const EventNotice& notice, TimePoint now);
+  /// fragments are from the table receiver.
+  void start_decoding(std::vector<TableFragment> fragments, TimePoint now);
+  void add_decoded_table(TableDecoding& decoding, TimePoint now);
   void add_missed_events(const LossHistory& history, TimePoint now);
   void request_carried_tables(TimePoint now);
   /// Whether an event from before this node's start can be open.

@@ -7,8 +7,7 @@
 #include "field/field_node_parameters.hpp"
 #include "field/table_decoding.hpp"
 #include "scheme/protocol/fragment_relay.hpp"
-#include "scheme/protocol/push_pacing.hpp"
-#include "scheme/protocol/table_fragments.hpp"
+#include "scheme/protocol/table_server.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
@@ -26,6 +25,8 @@ constexpr std::size_t max_assembly_count = 6;
 // These two keep a request within one datagram, and an answer within a slow link's queue.
 constexpr std::size_t max_requested_sections = 24;
 constexpr std::size_t max_requested_indices = 12;
+/// One table waits for another until more requests than this are unanswered.
+constexpr std::uint32_t max_awaited_request_count = 3;
 
 }  // namespace
 
@@ -84,19 +85,59 @@ bool TableReceiver::Assembly::add_fragment(const TableFragment& fragment) {
   return sections[fragment.section].try_emplace(fragment.index, fragment).second;
 }
 
+bool TableReceiver::Assembly::has_section(std::uint32_t section, SectionForm form) const {
+  const auto held = sections.find(manifest.get_section_number(section, form));
+  return held != sections.end() && held->second.size() >= held->second.begin()->second.count;
+}
+
+std::uint32_t TableReceiver::Assembly::get_needed_count() const {
+  return zone ? 2 : std::max(1U, manifest.section_count);
+}
+
+std::uint32_t TableReceiver::Assembly::get_needed_section(std::uint32_t rank) const {
+  return zone ? rank * (1 + *zone) : rank;
+}
+
+void TableReceiver::Assembly::add_request(std::uint32_t section_number,
+                                          std::vector<SectionRequest>& requests) const {
+  const auto held = sections.find(section_number);
+  if (held == sections.end()) {
+    requests.push_back({section_number});
+    return;
+  }
+  const bool is_content = section_number >= manifest.get_section_number(0, SectionForm::content);
+  const std::size_t max_index_count = std::max(
+      max_requested_indices, is_content ? max_content_answer_count / get_needed_count() : 0);
+  std::vector<std::uint32_t> indices;
+  if (section_number == 0 && !certified_manifest) {
+    indices.push_back(TableFragment::certificate_index);
+  }
+  const std::uint32_t count = held->second.begin()->second.count;
+  for (std::uint32_t index = 0; index < count && indices.size() < max_index_count; ++index) {
+    if (!held->second.contains(index)) {
+      indices.push_back(index);
+    }
+  }
+  if (!indices.empty()) {
+    requests.push_back({section_number, std::move(indices)});
+  }
+}
+
 std::optional<std::vector<TableFragment>> TableReceiver::add_fragment(const TableFragment& fragment,
                                                                       TimePoint now) {
   const TableId& table = fragment.manifest.table;
   const auto started = assemblies_.find(table);
   const std::optional<ZoneId> zone = started != assemblies_.end() ? started->second.zone : zone_;
-  if (zone && fragment.section != 0 && fragment.section != 1 + *zone) {
+  const std::uint32_t section = fragment.section % std::max(1U, fragment.manifest.section_count);
+  if (zone && section != 0 && section != 1 + *zone) {
     return std::nullopt;
   }
   // An answer to a discovery is the common section's first fragment, with which no push starts. If
   // every node asked for the rest of a late push, the sources would send it again to each.
   const bool may_start_push = fragment.section != 0 || (!has_multicast_ && fragment.index != 0);
+  const Duration push_extension = fragment.manifest.push_extension_ms * 1ms;
   const Duration push_spread =
-      timing::push_pacing + (has_multicast_ ? bound_push_extension(fragment) : get_relay_delay());
+      timing::push_pacing + push_extension + (has_multicast_ ? 0ms : get_relay_delay());
   const Duration min_wait =
       (may_start_push ? push_spread : 0ms) + FieldNodeParameters::max_fragment_gap;
   Assembly* const assembly = find_or_add_assembly(
@@ -111,8 +152,8 @@ std::optional<std::vector<TableFragment>> TableReceiver::add_fragment(const Tabl
     end_backoff(*assembly);
   }
   // An extended push spreads the common section too.
-  const bool is_pushed = assembly->request_count == 0 &&
-                         (may_start_push || bound_push_extension(fragment) > Duration{});
+  const bool is_pushed =
+      assembly->request_count == 0 && (may_start_push || push_extension > Duration{});
   assembly->request_at =
       std::max(assembly->request_at, now + (is_pushed ? FieldNodeParameters::max_push_gap
                                                       : FieldNodeParameters::max_fragment_gap));
@@ -120,27 +161,89 @@ std::optional<std::vector<TableFragment>> TableReceiver::add_fragment(const Tabl
       (complete_tables_.empty() || table > *complete_tables_.rbegin())) {
     discover_at_ = std::max(discover_at_, assembly->request_at);
   }
-  assembly->section_count = fragment.manifest.section_count;
-  if (const auto common = assembly->sections.find(0);
-      zone && assembly->certified_manifest && common != assembly->sections.end() &&
-      common->second.size() == common->second.begin()->second.count &&
+  assembly->manifest = fragment.manifest;
+  if (zone && assembly->certified_manifest && assembly->has_section(0, SectionForm::pushed) &&
       !std::exchange(assembly->is_header_read, true)) {
     adopt_header_zone(*assembly, now);
   }
-  if (!find_missing(*assembly, 1).empty()) {
-    return std::nullopt;
-  }
+  return is_complete(*assembly) ? std::optional(take_fragments(table, now)) : std::nullopt;
+}
+
+bool TableReceiver::is_complete(const Assembly& assembly) const {
+  return assembly.certified_manifest &&
+         std::ranges::all_of(std::views::iota(0U, assembly.get_needed_count()), [&](auto rank) {
+           const std::uint32_t section = assembly.get_needed_section(rank);
+           return assembly.has_section(section, SectionForm::pushed) &&
+                  !lacks_whole_section(assembly, section);
+         });
+}
+
+std::vector<TableFragment> TableReceiver::take_fragments(TableId table, TimePoint now) {
+  Assembly& assembly = assemblies_.at(table);
   std::vector<TableFragment> fragments;
-  for (auto& [section, section_fragments] : assembly->sections) {
-    for (auto& [index, section_fragment] : section_fragments) {
-      fragments.push_back(std::move(section_fragment));
-    }
-    if (section == 0 && assembly->certificate) {
-      fragments.push_back(std::move(*assembly->certificate));
+  for (const SectionForm form : {SectionForm::pushed, SectionForm::frame, SectionForm::content}) {
+    for (std::uint32_t rank = 0; rank < assembly.get_needed_count(); ++rank) {
+      const std::uint32_t section = assembly.get_needed_section(rank);
+      const std::uint32_t number = assembly.manifest.get_section_number(section, form);
+      if (assembly.has_section(section, form)) {
+        std::ranges::move(std::views::values(assembly.sections.at(number)),
+                          std::back_inserter(fragments));
+      }
+      if (number == 0 && assembly.certificate) {
+        fragments.push_back(std::move(*assembly.certificate));
+      }
     }
   }
   record_completion(table, now);
   return fragments;
+}
+
+SharedContents TableReceiver::find_base(const TableManifest& manifest) const {
+  for (const auto& [table, contents] : contents_) {
+    if (table.digest_prefix == manifest.base_digest_prefix) {
+      return contents;
+    }
+  }
+  return nullptr;
+}
+
+bool TableReceiver::lacks_whole_section(const Assembly& assembly, std::uint32_t section) const {
+  if (!assembly.manifest.base_digest_prefix) {
+    return false;
+  }
+  const SharedContents base = find_base(assembly.manifest);
+  return !(base && section < base->sections.size() && base->sections[section]) &&
+         !assembly.has_section(section, SectionForm::frame) &&
+         !assembly.has_section(section, SectionForm::content);
+}
+
+bool TableReceiver::is_base_expected(const TableManifest& manifest) const {
+  const auto is_base = [&](const TableId& table) {
+    return table < manifest.table && table.digest_prefix == manifest.base_digest_prefix;
+  };
+  return std::ranges::any_of(
+             contents_, [&](const auto& entry) { return is_base(entry.first) && !entry.second; }) ||
+         std::ranges::any_of(assemblies_, [&](const auto& entry) {
+           return is_base(entry.first) && entry.second.request_count <= max_awaited_request_count;
+         });
+}
+
+std::vector<std::vector<TableFragment>> TableReceiver::add_contents(const TableId& table,
+                                                                    SharedContents contents,
+                                                                    TimePoint now) {
+  std::erase_if(contents_, [&](const auto& entry) {
+    return entry.first == table || !complete_tables_.contains(entry.first);
+  });
+  if (contents) {
+    contents_.emplace(table, std::move(contents));
+  }
+  std::vector<std::vector<TableFragment>> successors;
+  const auto is_ready = [&](const auto& entry) { return is_complete(entry.second); };
+  for (auto next = std::ranges::find_if(assemblies_, is_ready); next != assemblies_.end();
+       next = std::ranges::find_if(assemblies_, is_ready)) {
+    successors.push_back(take_fragments(next->first, now));
+  }
+  return successors;
 }
 
 void TableReceiver::adopt_header_zone(Assembly& assembly, TimePoint now) const {
@@ -148,7 +251,6 @@ void TableReceiver::adopt_header_zone(Assembly& assembly, TimePoint now) const {
   const auto image = join_fragments({fragments.begin(), fragments.end()});
   const ZoneId zone = image ? image->header.get_substation_zone(self_.index, *zone_) : *zone_;
   if (zone != zone_) {
-    assembly.sections.erase(1 + *zone_);
     assembly.zone = zone;
     assembly.request_at = now;
   }
@@ -174,6 +276,7 @@ void TableReceiver::record_completion(const TableId& table, TimePoint now) {
     }
   } else {
     complete_tables_.insert(table);
+    contents_.try_emplace(table);
     const TableId newest = *complete_tables_.rbegin();
     std::erase_if(complete_tables_, [&](const TableId& id) { return !is_retained(id, newest); });
     const Duration until_next_push = timing::table_period + get_push_duration();
@@ -184,14 +287,22 @@ void TableReceiver::record_completion(const TableId& table, TimePoint now) {
     answering_controller_.reset();
     discovery_count_ = 0;
   }
-  std::erase_if(assemblies_, [&](const auto& assembly) { return !is_needed(assembly.first); });
+  std::erase_if(assemblies_, [&](const auto& entry) {
+    const bool is_superseded =
+        std::distance(complete_tables_.upper_bound(entry.first), complete_tables_.end()) > 1;
+    return !is_needed(entry.first) || (is_superseded && entry.second.is_fetched_in_turn());
+  });
 }
 
 void TableReceiver::request_table(const TableId& table, TimePoint now) {
   Assembly* const assembly = find_or_add_assembly(table, now);
-  if (assembly != nullptr && assembly->request_count == 0) {
+  if (assembly == nullptr) {
+    return;
+  }
+  assembly->is_named = true;
+  if (assembly->request_count == 0) {
     assembly->request_at = now;
-  } else if (assembly != nullptr) {
+  } else {
     end_backoff(*assembly);
   }
 }
@@ -204,29 +315,17 @@ void TableReceiver::require_default_table(const TableId& table, TimePoint now) {
 }
 
 std::vector<SectionRequest> TableReceiver::find_missing(const Assembly& assembly,
-                                                        std::size_t max_section_count) const {
+                                                        Role source) const {
+  const SectionForm form = source == Role::controller ? SectionForm::frame : SectionForm::content;
+  const bool awaits_base = is_base_expected(assembly.manifest);
   std::vector<SectionRequest> requests;
-  const std::uint32_t needed_count = zone_ ? 2 : std::max(1U, assembly.section_count);
-  for (std::uint32_t rank = 0; rank < needed_count && requests.size() < max_section_count; ++rank) {
-    const std::uint32_t section = assembly.zone ? rank * (1 + *assembly.zone) : rank;
-    const auto held = assembly.sections.find(section);
-    if (held == assembly.sections.end()) {
-      requests.push_back({section});
-      continue;
-    }
-    const std::uint32_t count = held->second.begin()->second.count;
-    const bool lacks_certificate = section == 0 && !assembly.certified_manifest;
-    if (held->second.size() < count || lacks_certificate) {
-      auto& indices = requests.emplace_back(SectionRequest{section}).indices;
-      if (lacks_certificate) {
-        indices.push_back(TableFragment::certificate_index);
-      }
-      for (std::uint32_t index = 0; index < count && indices.size() < max_requested_indices;
-           ++index) {
-        if (!held->second.contains(index)) {
-          indices.push_back(index);
-        }
-      }
+  for (std::uint32_t rank = 0;
+       rank < assembly.get_needed_count() && requests.size() < max_requested_sections; ++rank) {
+    const std::uint32_t section = assembly.get_needed_section(rank);
+    assembly.add_request(section, requests);
+    if (!awaits_base && requests.size() < max_requested_sections &&
+        lacks_whole_section(assembly, section)) {
+      assembly.add_request(assembly.manifest.get_section_number(section, form), requests);
     }
   }
   return requests;
@@ -281,16 +380,50 @@ void TableReceiver::send_discovery(NodeId source, TimePoint now,
   discover_at_ = now + compute_retry_interval(++discovery_count_, fast_count);
 }
 
+void TableReceiver::choose_fetched_table(TimePoint now) {
+  if (const auto fetched = assemblies_.find(fetched_table_);
+      fetched != assemblies_.end() && fetched->second.request_count <= max_awaited_request_count &&
+      !is_base_expected(fetched->second.manifest)) {
+    return;
+  }
+  fetched_table_ = {};
+  for (const auto& [table, assembly] : assemblies_) {
+    if (assembly.is_fetched_in_turn() && now >= assembly.request_at &&
+        !is_base_expected(assembly.manifest)) {
+      fetched_table_ = table;
+    }
+  }
+}
+
+void TableReceiver::postpone_requests(TimePoint now) {
+  choose_fetched_table(now);
+  for (auto& [table, assembly] : assemblies_) {
+    if (now < assembly.request_at) {
+      continue;
+    }
+    const bool awaits_base = is_base_expected(assembly.manifest);
+    if (awaits_base ? find_missing(assembly, Role::controller).empty()
+                    : assembly.is_fetched_in_turn() && table != fetched_table_) {
+      assembly.request_at = now + FieldNodeParameters::max_push_gap;
+    } else if (!awaits_base && lacks_whole_section(assembly, 0) &&
+               !std::exchange(assembly.has_requested_whole_sections, true)) {
+      // A controller's form is a third of a detector's. If it does not answer, the detector is
+      // next.
+      source_index_ -= has_source_answered_ ? source_index_ % 2 : 0;
+    }
+  }
+}
+
 void TableReceiver::handle_timer(TimePoint now, std::vector<OutgoingMessage>& messages) {
+  postpone_requests(now);
   if (now < get_deadline()) {
     return;
   }
   const NodeId source = select_source();
   for (auto& [table, assembly] : assemblies_) {
     if (now >= assembly.request_at) {
-      messages.push_back(
-          {Destination::to_node(source),
-           TableRequest{now, table, find_missing(assembly, max_requested_sections)}});
+      messages.push_back({Destination::to_node(source),
+                          TableRequest{now, table, find_missing(assembly, source.role)}});
       assembly.requested_at = now;
       assembly.request_at =
           now + compute_retry_interval(++assembly.request_count, fast_repair_count);

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "scheme/protocol/routing.hpp"
+#include "scheme/protocol/table_contents.hpp"
 
 namespace ras {
 
@@ -14,6 +15,9 @@ namespace ras {
 ///
 /// Every node misses a late table at once, so requests must not add to the overload that delayed
 /// it: a node sends none while fragments are arriving, and backs off while none is answered.
+///
+/// A table with a delta is complete once its base is decoded. If the node has missed that base, it
+/// also fetches the whole sections, in the SectionForm that its source has.
 class TableReceiver {
  public:
   /// With a zone, only the common section and that zone's are assembled; without, all sections.
@@ -26,6 +30,12 @@ class TableReceiver {
   /// Returns the table's fragments in section order when this one completes it.
   std::optional<std::vector<TableFragment>> add_fragment(const TableFragment& fragment,
                                                          TimePoint now);
+  /// Call when a complete table has been decoded, or has failed to. Returns the fragments of each
+  /// table that only waited for this base.
+  std::vector<std::vector<TableFragment>> add_contents(const TableId& table,
+                                                       SharedContents contents, TimePoint now);
+  /// Null unless the table has a delta, and its base is decoded.
+  SharedContents find_base(const TableManifest& manifest) const;
   /// Call for an Acknowledgement. A detector next asks the first controller that has sent one.
   void observe_controller(std::uint32_t index);
   /// Fetches the table at once and without backoff, unless it is held or too old.
@@ -53,8 +63,8 @@ class TableReceiver {
   struct Assembly {
     /// For each section that has been seen, its fragments by index.
     std::map<std::uint32_t, std::map<std::uint32_t, TableFragment>> sections;
-    /// 0 until a fragment arrives.
-    std::uint32_t section_count = 0;
+    /// Of the latest fragment. Its section_count is 0 until one arrives.
+    TableManifest manifest;
     TimePoint request_at{};
     TimePoint requested_at{};
     /// Since the last new fragment, including the request that it answered.
@@ -64,20 +74,44 @@ class TableReceiver {
     std::optional<TableManifest> certified_manifest;
     std::optional<TableFragment> certificate;
     bool is_header_read = false;
+    bool has_requested_whole_sections = false;
+    /// By an event, or as the local default.
+    bool is_named = false;
 
+    /// Whether it is large, and can wait for the fetch of another.
+    bool is_fetched_in_turn() const {
+      return !is_named && manifest.table.version != default_version &&
+             (manifest.push_extension_ms > 0 || manifest.base_digest_prefix);
+    }
     /// Returns false if the fragment is held already, or is not of the certified manifest.
     bool add_fragment(const TableFragment& fragment);
+    bool has_section(std::uint32_t section, SectionForm form) const;
+    /// The sections that the node needs are those of the ranks below get_needed_count.
+    std::uint32_t get_needed_count() const;
+    std::uint32_t get_needed_section(std::uint32_t rank) const;
+    /// Adds nothing if the section is complete.
+    void add_request(std::uint32_t section_number, std::vector<SectionRequest>& requests) const;
   };
 
   bool is_needed(const TableId& table) const;
   Assembly* find_or_add_assembly(const TableId& table, TimePoint request_at);
-  /// The missing fragments of at most max_section_count sections.
-  std::vector<SectionRequest> find_missing(const Assembly& assembly,
-                                           std::size_t max_section_count) const;
+  /// Whether the section has a delta, and neither its base nor another form of it is held.
+  bool lacks_whole_section(const Assembly& assembly, std::uint32_t section) const;
+  /// Whether the delta's base is being decoded, or is still arriving.
+  bool is_base_expected(const TableManifest& manifest) const;
+  /// What one request to a source of that role can ask for.
+  std::vector<SectionRequest> find_missing(const Assembly& assembly, Role source) const;
+  bool is_complete(const Assembly& assembly) const;
+  /// Removes the assembly, which is complete.
+  std::vector<TableFragment> take_fragments(TableId table, TimePoint now);
   /// Call when section 0 is complete. Fetches the section of the zone that its header names.
   void adopt_header_zone(Assembly& assembly, TimePoint now) const;
   static void end_backoff(Assembly& assembly);
   void record_completion(const TableId& table, TimePoint now);
+  /// Keeps fetched_table_ while it is answered, and otherwise takes the newest that is due.
+  void choose_fetched_table(TimePoint now);
+  /// Of the tables that wait for their base, or for fetched_table_.
+  void postpone_requests(TimePoint now);
   NodeId select_source();
   /// The time from the request with this number, from 1, to the next. The first fast_count
   /// intervals are one round trip.
@@ -91,6 +125,11 @@ class TableReceiver {
   std::optional<ZoneId> zone_;
   std::map<TableId, Assembly> assemblies_;
   std::set<TableId> complete_tables_;
+  /// Of the complete tables that can be a base. Null while one is being decoded.
+  std::map<TableId, SharedContents> contents_;
+  /// The one large table that is being repaired. On an overloaded network, a node that repaired
+  /// every new version would complete none.
+  TableId fetched_table_;
   TableId default_table_;
   std::optional<TableId> required_default_table_;
   TimePoint default_required_at_{};

@@ -11,10 +11,11 @@ namespace ras {
 
 namespace {
 
-std::optional<ArmingTable> decode_zone_table(const TableImage& image, ZoneId zone) {
-  auto common = decode_common_section(image.common, ListForm::packed);
-  auto section = common && zone < image.zones.size()
-                     ? decode_zone_section(*common, image.zones[zone], ListForm::packed)
+std::optional<ArmingTable> decode_zone_table(std::span<const SectionContent> sections,
+                                             ZoneId zone) {
+  auto common = decode_common_section(sections[0], ListForm::packed);
+  auto section = common && 1 + zone < sections.size() && sections[1 + zone]
+                     ? decode_zone_section(*common, sections[1 + zone], ListForm::packed)
                      : std::nullopt;
   if (!section) {
     return std::nullopt;
@@ -48,14 +49,20 @@ std::shared_ptr<const ArmingTable> share_with_entry_cache(ArmingTable table, boo
 
 std::optional<CachedTable> decode_cached_table(const TableImage& image, std::optional<ZoneId> zone,
                                                TimePoint now) {
+  return decode_cached_table(image, decompress_table(image, zone), zone, now);
+}
+
+std::optional<CachedTable> decode_cached_table(const TableImage& image,
+                                               const TableContents& contents,
+                                               std::optional<ZoneId> zone, TimePoint now) {
   if (image.header.format_level > newest_format_level) {
     return std::nullopt;
   }
   if (image.id.version == default_version && decode_default_common(image.common)) {
     return CachedTable{image.id, image.header};
   }
-  auto content =
-      zone ? decode_zone_table(image, *zone) : decode_arming_table(image, ListForm::packed);
+  auto content = zone ? decode_zone_table(contents.sections, *zone)
+                      : decode_arming_table(contents.sections, ListForm::packed);
   if (!content) {
     return std::nullopt;
   }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "scheme/protocol/episode_entry.hpp"
-#include "scheme/protocol/table_fragments.hpp"
+#include "scheme/protocol/table_contents.hpp"
 
 namespace ras {
 
@@ -20,6 +20,10 @@ struct CachedTable {
 /// only DefaultEngine reads it.
 std::optional<CachedTable> decode_cached_table(const TableImage& image, std::optional<ZoneId> zone,
                                                TimePoint now);
+/// The same, with contents in place of the image's sections.
+std::optional<CachedTable> decode_cached_table(const TableImage& image,
+                                               const TableContents& contents,
+                                               std::optional<ZoneId> zone, TimePoint now);
 
 /// The committed versions that an episode can still use.
 class TableStore {

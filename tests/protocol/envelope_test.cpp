@@ -162,6 +162,29 @@ TEST(Envelope, AdjacentRotationStepsInteroperate) {
   }
 }
 
+TEST(Envelope, FragmentsOfEachFormFitOneDatagram) {
+  const TableId table{TimePoint(4'000'000'000s), 1ULL << 40, UINT64_MAX};
+  TableImage whole = make_image(table, 6'000'000);
+  whole.header.format_level = FormatLevel::level_2;
+  TableImage image = make_image(table, (max_delta_leaf_count - 6) * 816);
+  image.header = whole.header;
+  const Bytes content(4 << 20);
+  const HashTree tree = hash_section_content({.section_count = 3}, 0, content);
+  image.delta = {UINT64_MAX, {Bytes(image.common.size() * 3 / 4), {}, {}}, {3, tree.get_root()}};
+  const std::vector<TableFragment> fragments = split_into_fragments(image);
+  const KeyEpoch master = individual_keys::make_master(1, KeyScheme::individual, 7);
+  Authenticator signer = individual_keys::make_node(controller, {master});
+  for (TableFragment fragment :
+       {split_into_fragments(whole)[1000], fragments[1000], fragments[3000],
+        make_content_fragment(fragments[0], content, tree, 7000)}) {
+    EXPECT_TRUE(has_valid_proof(fragment));
+    signer.sign_fragments({&fragment, 1});
+    Bytes datagram;
+    signer.seal(Destination::to_everyone(), fragment, datagram);
+    EXPECT_LE(datagram.size(), max_datagram_size);
+  }
+}
+
 TEST(Envelope, LargestMessagesFitOneDatagram) {
   const TimePoint time = TimePoint(4'000'000'000s);
   const TableId table{time, 1ULL << 40, UINT64_MAX};

@@ -17,13 +17,12 @@ TEST(PushPacing, OnlyALargeTableOfLevel2IsExtended) {
   EXPECT_EQ(get_push_extension(make_image(200'000, FormatLevel::level_1)), 0ms);
 }
 
-TEST(PushPacing, EachFragmentBoundsTheExtension) {
+TEST(PushPacing, EachFragmentStatesTheExtension) {
   for (std::size_t size = 1000; size < 1'000'000; size += size / 8) {
     const TableImage image = make_image(size);
     const Duration extension = get_push_extension(image);
     for (const TableFragment& fragment : split_into_fragments(image)) {
-      ASSERT_GE(bound_push_extension(fragment), extension) << size;
-      ASSERT_EQ(bound_push_extension(fragment) == 0ms, extension == 0ms) << size;
+      ASSERT_EQ(fragment.manifest.push_extension_ms * 1ms, extension) << size;
     }
   }
 }

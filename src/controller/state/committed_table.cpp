@@ -1,5 +1,7 @@
 #include "controller/state/committed_table.hpp"
 
+#include <utility>
+
 #include "arming/estimation/model_conversion.hpp"
 #include "arming/reporting/computed_image.hpp"
 #include "base/codec.hpp"
@@ -14,7 +16,9 @@ namespace {
 constexpr std::size_t max_cached_table_count = 4;
 
 StoredTable add_digest(StoredTable stored) {
+  auto delta = std::exchange(stored.image.delta, std::nullopt);
   stored.digest = compute_digest(encode(stored));
+  stored.image.delta = std::move(delta);
   return stored;
 }
 

@@ -15,7 +15,7 @@ struct StoredTable {
   /// From encode_table_details.
   Bytes details;
   std::uint64_t settings_revision = 0;
-  /// Of everything above except image.id.digest_prefix, which is derived from it.
+  /// Of everything above except image.delta and image.id.digest_prefix, which is derived from it.
   Digest digest{};
   /// Not stored. The model in force, if the table is for an earlier one: decoding then extends the
   /// table, so that every ID of that model indexes it.

@@ -8,6 +8,7 @@
 #include "arming/optimization/table_plan.hpp"
 #include "base/parallel_for.hpp"
 #include "base/phase_marks.hpp"
+#include "scheme/protocol/table_contents.hpp"
 #include "scheme/protocol/table_image.hpp"
 #include "scheme/table/entry.hpp"
 
@@ -170,6 +171,10 @@ Computation TableCalculator::make_leader_table(const TableInputs& inputs, Propos
                                             }});
             stored = complete_stored_table(std::move(stored), id, header, settings->revision);
             mark_phase_end("encoding");
+            if (previous) {
+              stored.image.delta = make_table_delta(previous->image, stored.image, thread_count);
+            }
+            mark_phase_end("delta");
             return ComputationResult{.command = CommitTable{std::move(stored)},
                                      .details = std::move(computed.details),
                                      .table_plan = next_plan};

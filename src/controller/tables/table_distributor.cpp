@@ -166,7 +166,10 @@ void TableDistributor::start_push(const StoredTable& table, TimePoint now) {
   pushed_ = {context_.consensus.term, table.image.id};
   unannounced_ = {table.image.id.version, table.image.header.activation_time,
                   table.image.id.snapshot_time, table.settings_revision};
-  const std::vector<TableFragment>& fragments = *server_.find_fragments(table.image.id);
+  const std::vector<TableFragment>& served = *server_.find_fragments(table.image.id);
+  const std::span fragments(
+      served.begin(), std::ranges::lower_bound(served, served.front().manifest.section_count, {},
+                                               &TableFragment::section));
   queue_ = unicast_rate_mbit_s_
                ? plan_unicast_push(
                      fragments,
@@ -184,14 +187,10 @@ void TableDistributor::start_push(const StoredTable& table, TimePoint now) {
       std::min((datagram_count + tick_count - 1) / tick_count, max_datagrams_per_tick);
 }
 
-Duration TableDistributor::get_push_extension(const TableImage& image) const {
-  return unicast_rate_mbit_s_ ? Duration{} : ras::get_push_extension(image);
-}
-
 bool TableDistributor::is_push_in_progress(TimePoint now) const {
   const Duration elapsed = std::chrono::abs(now - newest_served_at_);
   const Duration duration =
-      max_push_duration + (unicast_rate_mbit_s_ ? get_relay_delay() : push_extension_);
+      max_push_duration + push_extension_ + (unicast_rate_mbit_s_ ? get_relay_delay() : 0ms);
   return !queue_.empty() || elapsed < duration ||
          (elapsed < duration + get_max_push_wait() &&
           registry_.has_event_within(elapsed + timing::trip_deadline, now));

@@ -55,7 +55,6 @@ class TableDistributor {
   void update_served_tables(TimePoint now);
   /// A follower assumes that the leader started the push when the table was committed.
   bool is_push_in_progress(TimePoint now) const;
-  Duration get_push_extension(const TableImage& image) const;
   /// Returns false while the table lacks a majority's signatures.
   bool serve_table(const TableImage& image, TimePoint now);
   std::vector<TableFragment>& get_unserved_fragments(const TableImage& image);

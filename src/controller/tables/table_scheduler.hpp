@@ -4,6 +4,7 @@
 
 #include "arming/estimation/drift_meter.hpp"
 #include "controller/commands/restoration_planner.hpp"
+#include "controller/tables/delta_policy.hpp"
 #include "controller/tables/lease_issuer.hpp"
 #include "controller/tables/table_calculator.hpp"
 #include "controller/tables/table_monitor.hpp"
@@ -21,11 +22,12 @@ class TableScheduler {
   using Context =
       ContextOf<uses::State, uses::Estimator, uses::Telemetry, uses::Consensus, uses::Output>;
 
-  TableScheduler(const Context& context, const EventRegistry& registry,
+  TableScheduler(const Context& context, const EventRegistry& registry, const FieldHealth& health,
                  RestorationPlanner& restorations, DetailsCache& details_cache,
                  const TableMonitor& monitor, LeaseIssuer& leases)
       : context_(context),
         registry_(registry),
+        health_(health),
         restorations_(restorations),
         details_cache_(details_cache),
         monitor_(monitor),
@@ -127,12 +129,14 @@ class TableScheduler {
 
   Context context_;
   const EventRegistry& registry_;
+  const FieldHealth& health_;
   RestorationPlanner& restorations_;
   DetailsCache& details_cache_;
   const TableMonitor& monitor_;
   LeaseIssuer& leases_;
   DriftMeter drift_meter_{context_.get_model()};
   TableCalculator calculator_{context_.get_model()};
+  DeltaPolicy delta_policy_;
   Slot slot_;
   Proposal proposal_;
   /// Since the table in force last described the grid.

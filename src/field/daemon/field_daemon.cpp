@@ -18,7 +18,6 @@ namespace {
 /// A state machine has at most one write of each file in progress, and adds one at its stop.
 /// The daemon adds the copy of FirstFeeders, and the replay windows, also at its stop.
 constexpr std::size_t max_queued_writes = 6;
-constexpr std::size_t max_queued_decodings = 8;
 /// A flood of datagrams extends a hold by at most this many batches.
 constexpr std::size_t max_queued_batch_count = 32;
 constexpr std::size_t max_telemetry_segment_count = 32;
@@ -50,11 +49,7 @@ FieldDaemon::FieldDaemon(std::filesystem::path config_path, NodeConfig config, F
   }
   wan_.watch_addresses(loop_);
   loop_.watch_signals({SIGTERM, SIGINT, SIGHUP}, [this](int signal) { handle_signal(signal); });
-  // A whole table takes a millisecond to decompress. A substation's one zone is not worth a thread.
-  if (config_.node.role == Role::detector) {
-    table_decoder_.emplace(max_queued_decodings);
-    node_.defer_table_decoding();
-  }
+  node_.defer_table_decoding();
   if (!config_.wan.multicast) {
     node_.disable_multicast();
   }
@@ -476,7 +471,7 @@ void FieldDaemon::submit_decoding(TableDecoding decoding) {
         [this, shared] { node_.handle_decoded_table(std::move(*shared), read_monotonic_clock()); });
   };
   // The receiver does not fetch a complete table again, so none may be dropped.
-  if (!table_decoder_->try_submit(job)) {
+  if (!table_decoder_.try_submit(job)) {
     job();
   }
 }

@@ -111,7 +111,8 @@ class FieldDaemon {
   std::atomic<bool> has_completions_ = false;
   // Last, so that their jobs finish before the members that they use are destroyed.
   std::optional<BackgroundWorker> disk_writer_;
-  std::optional<BackgroundWorker> table_decoder_;
+  /// A large table takes milliseconds to decode, which must not delay a trip.
+  BackgroundWorker table_decoder_{8};
 };
 
 }  // namespace ras

@@ -276,9 +276,9 @@ bool Detector::process_message(const ReceivedMessage& received, TimePoint now) {
   return true;
 }
 
-void Detector::process_table(const TableImage& image, const SharedFragments& fragments,
-                             TimePoint now) {
-  table_server_.add_table(fragments);
+void Detector::process_table(const TableDecoding& decoding, TimePoint now) {
+  const TableImage& image = *decoding.image;
+  table_server_.add_table(decoding.fragments, decoding.contents);
   broadcaster_.review_targets(now);
   if (image.id.version == default_version) {
     default_stamper_.set_default_table(image.id);

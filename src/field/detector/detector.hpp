@@ -44,8 +44,7 @@ class Detector final : public FieldNode {
   void process_notice(const EventNotice& notice, TimePoint now) override;
   bool process_message(const ReceivedMessage& received, TimePoint now) override;
   void complete_heartbeat(Heartbeat& heartbeat) override;
-  void process_table(const TableImage& image, const SharedFragments& fragments,
-                     TimePoint now) override;
+  void process_table(const TableDecoding& decoding, TimePoint now) override;
   void process_timer(TimePoint now) override;
   TimePoint get_role_deadline() const override;
   void restart_role_timers(TimePoint now) override {

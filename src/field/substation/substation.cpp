@@ -106,8 +106,8 @@ void SubstationNode::store_default_table(TableImage image, TimePoint now) {
   default_state_.mark_changed(now);
 }
 
-void SubstationNode::process_table(const TableImage& image, const SharedFragments& /*fragments*/,
-                                   TimePoint now) {
+void SubstationNode::process_table(const TableDecoding& decoding, TimePoint now) {
+  const TableImage& image = *decoding.image;
   adopt_output_switch(image.header.output_switch, now);
   if (image.id.version == default_version && adopt_default_table(image)) {
     store_default_table(image, now);

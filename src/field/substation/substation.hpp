@@ -44,8 +44,7 @@ class SubstationNode final : public FieldNode {
   bool process_message(const ReceivedMessage& received, TimePoint now) override;
   void process_samples(std::span<const PointSample> samples, TimePoint received_at,
                        TimePoint now) override;
-  void process_table(const TableImage& image, const SharedFragments& fragments,
-                     TimePoint now) override;
+  void process_table(const TableDecoding& decoding, TimePoint now) override;
   void complete_request(TableRequest& request) const override;
   void complete_heartbeat(Heartbeat& heartbeat) override;
   void process_timer(TimePoint now) override;

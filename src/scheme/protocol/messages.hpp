@@ -568,15 +568,36 @@ struct Lease {
              is_reply_requested)
 };
 
+/// The forms in which a node can fetch a section. Only a table with a delta has all three.
+enum class SectionForm : std::uint8_t {
+  /// The delta if the table has one, and otherwise the Zstandard frame. Every node needs it.
+  pushed,
+  /// For a node that lacks the delta's base, from a controller.
+  frame,
+  /// The same from a detector, which has only received the delta: the decompressed section.
+  content,
+};
+
 /// What the controllers sign, once for each table.
 struct TableManifest {
+  static constexpr std::size_t min_field_count = 3;
+
   TableId table;
   /// Root of the hash tree over the table's fragments.
   Digest root{};
   std::uint32_t section_count = 0;
+  /// From format level 2: see push_pacing.hpp.
+  std::uint16_t push_extension_ms = 0;
+  /// From format level 2: that of TableDelta, if the table has one.
+  std::optional<std::uint64_t> base_digest_prefix;
+
+  /// The TableFragment::section of a section in that form.
+  std::uint32_t get_section_number(std::uint32_t section, SectionForm form) const {
+    return static_cast<std::uint32_t>(form) * section_count + section;
+  }
 
   bool operator==(const TableManifest&) const = default;
-  RAS_FIELDS(table, root, section_count)
+  RAS_FIELDS(table, root, section_count, push_extension_ms, base_digest_prefix)
 };
 
 /// Part of one section of a table. It proves its own origin, so any node can relay it.
@@ -588,7 +609,7 @@ struct TableFragment {
   TableManifest manifest;
   std::uint8_t key_epoch = 0;
   Signature signature{};
-  /// 0 is the common section, and 1 + n the section of zone n.
+  /// 0 is the common section, and 1 + n the section of zone n. The other SectionForms follow.
   std::uint32_t section = 0;
   std::uint32_t index = 0;
   std::uint32_t count = 0;

@@ -7,11 +7,9 @@
 namespace ras {
 namespace {
 
-/// A power of two, like the bound that a proof gives. The tables of rated size are below it.
+/// The tables of rated size are below it.
 constexpr std::size_t max_unextended_fragment_count = 128;
 constexpr Duration extension_per_fragment = 4ms;
-/// Any longer proof gives the longest extension.
-constexpr std::size_t max_relevant_proof_length = 16;
 
 Duration compute_extension(std::size_t fragment_count) {
   const auto excess_count = static_cast<std::int64_t>(
@@ -25,12 +23,7 @@ Duration compute_extension(std::size_t fragment_count) {
 Duration get_push_extension(const TableImage& image) {
   return image.header.format_level < FormatLevel::level_2
              ? Duration{}
-             : compute_extension(count_fragments(image));
-}
-
-Duration bound_push_extension(const TableFragment& fragment) {
-  return compute_extension(std::size_t{1}
-                           << std::min(fragment.proof.size(), max_relevant_proof_length));
+             : compute_extension(count_pushed_fragments(image));
 }
 
 }  // namespace ras

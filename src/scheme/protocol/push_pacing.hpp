@@ -1,6 +1,6 @@
 #pragma once
 
-// A large table is multicast over a longer time than timing::push_pacing, so that its rate stays
+// A large table is pushed over a longer time than timing::push_pacing, so that its rate stays
 // at about 3 Mbit/s. Faster, it would fill the queues of thin links, and every node that missed a
 // fragment would ask for it at once.
 
@@ -8,10 +8,8 @@
 
 namespace ras {
 
-/// What a multicast push of this table takes beyond timing::push_pacing. It is 0 below format
+/// What a push of this table takes beyond timing::push_pacing. It is 0 below format
 /// level 2, since older nodes would not wait for it.
 Duration get_push_extension(const TableImage& image);
-/// An upper bound on that, from one of the table's fragments.
-Duration bound_push_extension(const TableFragment& fragment);
 
 }  // namespace ras

@@ -5,6 +5,7 @@
 #include "scheme/protocol/digest.hpp"
 #include "scheme/protocol/event_sources.hpp"
 #include "scheme/protocol/format_level.hpp"
+#include "scheme/protocol/hash_tree.hpp"
 #include "scheme/protocol/output_switch.hpp"
 #include "scheme/protocol/radial_supply.hpp"
 #include "scheme/table/default_state.hpp"
@@ -58,15 +59,36 @@ struct TableHeader {
              island_contingencies, output_switch, radial_supplies)
 };
 
+/// A table as edits of an earlier one, which the leader pushes in its place. Each vector is by
+/// section: the common one, and then the zones.
+struct TableDelta {
+  /// TableId::digest_prefix of the earlier table.
+  std::uint64_t base_digest_prefix = 0;
+  /// From encode_section_delta.
+  std::vector<Bytes> sections;
+  /// From hash_section_content. The manifest's root covers them, so a majority signs the results.
+  std::vector<Digest> content_roots;
+
+  bool operator==(const TableDelta&) const = default;
+  RAS_FIELDS(base_digest_prefix, sections, content_roots)
+};
+
+/// A delta makes the proofs longer. They fit while its fragments and sections are at most so many.
+inline constexpr std::size_t max_delta_leaf_count = 2048;
+
 /// The part of a table that field nodes receive, encoded by table/table_codec.hpp. A local
 /// default is stored as encode_table_image of this.
 struct TableImage {
+  static constexpr std::size_t min_field_count = 4;
+
   TableId id;
   TableHeader header;
   Bytes common;
   std::vector<Bytes> zones;
+  /// From format level 2, and only on a controller. The table's digest does not cover it.
+  std::optional<TableDelta> delta;
 
-  RAS_FIELDS(id, header, common, zones)
+  RAS_FIELDS(id, header, common, zones, delta)
 };
 
 /// Whether a node that holds newest still needs table: it is later, or at most
@@ -76,15 +98,28 @@ bool is_retained(const TableId& table, const TableId& newest);
 /// Those of one table, in section order.
 using SharedFragments = std::shared_ptr<const std::vector<TableFragment>>;
 
-/// Returns the fragments in section order, with their hash tree proofs and no signature yet.
+/// Returns the fragments in section order, with their hash tree proofs and no signature yet. They
+/// include SectionForm::frame, but not SectionForm::content.
 std::vector<TableFragment> split_into_fragments(const TableImage& image);
-/// As many as split_into_fragments returns.
-std::size_t count_fragments(const TableImage& image);
+/// As many as split_into_fragments returns of SectionForm::pushed.
+std::size_t count_pushed_fragments(const TableImage& image);
 /// The precondition of split_into_fragments: false if the image needs too many fragments.
 bool can_split_into_fragments(const TableImage& image);
 /// Checks a fragment against its manifest's root. Authenticator::open calls this.
 bool has_valid_proof(const TableFragment& fragment);
 
+/// The tree over a section's fragments of SectionForm::content. Its root is a leaf of the table's
+/// tree: the sibling of the section's first pushed fragment, and so the start of that one's proof.
+HashTree hash_section_content(const TableManifest& manifest, std::uint32_t section,
+                              ByteView content);
+std::uint32_t count_content_fragments(ByteView content);
+/// first is the section's first pushed fragment, whose signature then proves the result too.
+TableFragment make_content_fragment(const TableFragment& first, ByteView content,
+                                    const HashTree& tree, std::uint32_t index);
+
+/// The payloads of those fragments, in section order, whose TableFragment::section is
+/// section_number.
+Bytes join_payloads(std::span<const TableFragment> fragments, std::uint32_t section_number);
 /// Rebuilds an image from its sections' joined payloads. A section that is empty, because the
 /// node does not need it, gives an empty zone. Returns nullopt if section 0 is malformed.
 std::optional<TableImage> join_sections(const TableId& table, std::vector<Bytes> sections);

@@ -1,6 +1,7 @@
 #include "scheme/protocol/table_image.hpp"
 
 #include "base/parallel_for.hpp"
+#include "scheme/protocol/table_contents.hpp"
 
 namespace ras {
 
@@ -21,14 +22,19 @@ TableImage make_table_image(const ArmingTable& table, FormatLevel level, std::si
 
 std::optional<ArmingTable> decode_arming_table(const TableImage& image, ListForm form,
                                                std::size_t thread_count) {
-  auto common = decode_common_section(image.common, form);
-  if (!common || common->zone_count != image.zones.size()) {
+  return decode_arming_table(decompress_table(image).sections, form, thread_count);
+}
+
+std::optional<ArmingTable> decode_arming_table(std::span<const SectionContent> sections,
+                                               ListForm form, std::size_t thread_count) {
+  auto common = decode_common_section(sections[0], form);
+  if (!common || common->zone_count != sections.size() - 1) {
     return std::nullopt;
   }
   ArmingTable table{.common = std::move(*common)};
-  std::vector<std::optional<ZoneSection>> zones(image.zones.size());
+  std::vector<std::optional<ZoneSection>> zones(table.common.zone_count);
   run_parallel_for(zones.size(), thread_count, [&](std::size_t index) {
-    zones[index] = decode_zone_section(table.common, image.zones[index], form);
+    zones[index] = decode_zone_section(table.common, sections[1 + index], form);
   });
   for (std::optional<ZoneSection>& zone : zones) {
     if (!zone || zone->zone != table.zones.size()) {

@@ -11,5 +11,8 @@ TableImage make_table_image(const ArmingTable& table, FormatLevel level = newest
 std::optional<ArmingTable> decode_arming_table(const TableImage& image,
                                                ListForm form = ListForm::unpacked,
                                                std::size_t thread_count = 1);
+/// sections are the common one, and then every zone's.
+std::optional<ArmingTable> decode_arming_table(std::span<const SectionContent> sections,
+                                               ListForm form, std::size_t thread_count = 1);
 
 }  // namespace ras

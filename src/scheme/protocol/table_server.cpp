@@ -7,14 +7,43 @@
 #include "base/time_units.hpp"
 
 namespace ras {
+namespace {
 
-void TableServer::add_table(SharedFragments fragments) {
+bool is_requested(const TableRequest& request, std::uint32_t section_number, std::uint32_t index) {
+  const auto section =
+      std::ranges::find(request.sections, section_number, &SectionRequest::section);
+  return section != request.sections.end() &&
+         (section->indices.empty() || std::ranges::count(section->indices, index) > 0);
+}
+
+/// first is a section's first pushed fragment.
+void append_content_fragments(const TableRequest& request, const TableFragment& first,
+                              const TableContents& contents, std::vector<TableFragment>& selected) {
+  const std::uint32_t number =
+      first.manifest.get_section_number(first.section, SectionForm::content);
+  if (std::ranges::count(request.sections, number, &SectionRequest::section) == 0) {
+    return;
+  }
+  const Bytes& content = *contents.sections[first.section];
+  for (std::uint32_t index = 0;
+       index < count_content_fragments(content) && selected.size() < max_content_answer_count;
+       ++index) {
+    if (is_requested(request, number, index)) {
+      selected.push_back(
+          make_content_fragment(first, content, contents.trees[first.section], index));
+    }
+  }
+}
+
+}  // namespace
+
+void TableServer::add_table(SharedFragments fragments, SharedContents contents) {
   const TableId table = fragments->at(0).manifest.table;
   if (table.version == default_version) {
     default_table_ = std::move(fragments);
     return;
   }
-  tables_[table] = std::move(fragments);
+  tables_[table] = {std::move(fragments), std::move(contents)};
   const TableId newest = tables_.rbegin()->first;
   std::erase_if(tables_, [&](const auto& entry) { return !is_retained(entry.first, newest); });
 }
@@ -24,7 +53,7 @@ const std::vector<TableFragment>* TableServer::find_fragments(const TableId& tab
     return default_table_.get();
   }
   const auto fragments = tables_.find(table);
-  return fragments == tables_.end() ? nullptr : fragments->second.get();
+  return fragments == tables_.end() ? nullptr : fragments->second.fragments.get();
 }
 
 bool TableServer::record_request(NodeId requester, const TableRequest& request) {
@@ -44,23 +73,28 @@ bool TableServer::has_budget(Role requester, TimePoint now) {
   return token_count_ > (requester == Role::detector ? 0 : budget_.burst_count / 2);
 }
 
-std::vector<const TableFragment*> TableServer::select_fragments(const TableRequest& request,
-                                                                bool is_push_in_progress) const {
-  std::vector<const TableFragment*> selected;
+std::vector<TableFragment> TableServer::select_fragments(const TableRequest& request,
+                                                         bool is_push_in_progress) const {
+  std::vector<TableFragment> selected;
   if (request.sections.empty()) {
-    for (const auto& [table, fragments] : tables_ | std::views::reverse | std::views::take(2)) {
+    for (const auto& [table, served] : tables_ | std::views::reverse | std::views::take(2)) {
       if (table > request.table && !(is_push_in_progress && table == tables_.rbegin()->first)) {
-        selected.push_back(&fragments->front());
+        selected.push_back(served.fragments->front());
       }
     }
   } else if (const auto* const fragments = find_fragments(request.table)) {
     // Iterating over the fragments bounds the answer by one table, whatever the request repeats.
-    for (const TableFragment& fragment : *fragments) {
-      const auto section =
-          std::ranges::find(request.sections, fragment.section, &SectionRequest::section);
-      if (section != request.sections.end() &&
-          (section->indices.empty() || std::ranges::count(section->indices, fragment.index) > 0)) {
-        selected.push_back(&fragment);
+    std::ranges::copy_if(*fragments, std::back_inserter(selected), [&](const auto& fragment) {
+      return fragment.section < fragment.manifest.get_section_number(0, SectionForm::content) &&
+             is_requested(request, fragment.section, fragment.index);
+    });
+    if (const auto served = tables_.find(request.table);
+        served != tables_.end() && served->second.contents) {
+      const TableContents& contents = *served->second.contents;
+      for (const TableFragment& first : *fragments) {
+        if (first.index == 0 && first.section < contents.trees.size()) {
+          append_content_fragments(request, first, contents, selected);
+        }
       }
     }
   }
@@ -73,9 +107,9 @@ std::size_t TableServer::answer_request(NodeId requester, const TableRequest& re
   if (!has_budget(requester.role, now)) {
     return 0;
   }
-  const auto fragments = select_fragments(request, is_push_in_progress);
-  for (const TableFragment* const fragment : fragments) {
-    messages.push_back({Destination::to_node(requester), *fragment});
+  auto fragments = select_fragments(request, is_push_in_progress);
+  for (TableFragment& fragment : fragments) {
+    messages.push_back({Destination::to_node(requester), std::move(fragment)});
   }
   token_count_ -= static_cast<double>(fragments.size());
   return fragments.size();

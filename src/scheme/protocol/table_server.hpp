@@ -3,7 +3,7 @@
 #include <set>
 
 #include "scheme/protocol/routing.hpp"
-#include "scheme/protocol/table_fragments.hpp"
+#include "scheme/protocol/table_contents.hpp"
 
 namespace ras {
 
@@ -19,6 +19,9 @@ inline constexpr RepairBudget controller_repair_budget{8000, 1000};
 /// Under a third of a 10 Mbit/s link.
 inline constexpr RepairBudget detector_repair_budget{300, 150};
 
+/// The most fragments of SectionForm::content in one answer. A thin link can queue them.
+inline constexpr std::size_t max_content_answer_count = 64;
+
 /// Holds signed fragments of complete tables and answers TableRequests, on controllers and
 /// detectors alike.
 ///
@@ -31,7 +34,8 @@ class TableServer {
       : budget_(budget), token_count_(budget.burst_count) {}
 
   /// Adds a table's fragments, in section order, and drops the tables that no episode can use.
-  void add_table(SharedFragments fragments);
+  /// With contents, it also serves SectionForm::content.
+  void add_table(SharedFragments fragments, SharedContents contents = nullptr);
   void add_table(std::vector<TableFragment> fragments) {
     add_table(std::make_shared<const std::vector<TableFragment>>(std::move(fragments)));
   }
@@ -56,15 +60,20 @@ class TableServer {
     std::set<std::pair<TableId, bool>> requests;
   };
 
+  struct ServedTable {
+    SharedFragments fragments;
+    SharedContents contents;
+  };
+
   bool has_budget(Role requester, TimePoint now);
-  std::vector<const TableFragment*> select_fragments(const TableRequest& request,
-                                                     bool is_push_in_progress) const;
+  std::vector<TableFragment> select_fragments(const TableRequest& request,
+                                              bool is_push_in_progress) const;
 
   RepairBudget budget_;
   double token_count_;
   TimePoint refilled_at_{};
   std::map<NodeId, RequestRound> rounds_;
-  std::map<TableId, SharedFragments> tables_;
+  std::map<TableId, ServedTable> tables_;
   /// Null until one is added.
   SharedFragments default_table_;
 };

@@ -5,12 +5,9 @@
 
 #include "base/codec.hpp"
 #include "base/fields.hpp"
-#include "scheme/table/compression.hpp"
 
 namespace ras {
 namespace {
-
-constexpr std::size_t max_section_size = 4 << 20;
 
 struct EncodedSection {
   std::uint32_t format_version = 0;
@@ -126,11 +123,10 @@ Bytes encode_packed_columns(const Columns& columns, std::uint32_t format_version
   return compress_parts(parts);
 }
 
-ColumnReader::ColumnReader(ByteView bytes, std::initializer_list<std::size_t> column_counts,
+ColumnReader::ColumnReader(SectionContent content, std::initializer_list<std::size_t> column_counts,
                            std::uint32_t first_packed_version)
-    : columns_(std::max(column_counts)) {
-  Bytes content = decompress_bytes(bytes, max_section_size).value_or(Bytes{});
-  IntegerParser parser(content);
+    : columns_(std::max(column_counts)), content_(std::move(content)) {
+  IntegerParser parser(*content_);
   if (parser.read_array_size() != 2) {
     return;
   }
@@ -145,19 +141,21 @@ ColumnReader::ColumnReader(ByteView bytes, std::initializer_list<std::size_t> co
     column.resize(parser.read_array_size());
     std::ranges::generate(column, [&] { return parser.read_integer(); });
   }
-  const std::size_t offset = parser.get_offset();
+  std::size_t offset = parser.get_offset();
   const bool is_packed = format_version >= first_packed_version;
-  if (!parser.is_valid() || (!is_packed && offset != content.size())) {
+  if (!parser.is_valid() || (!is_packed && offset != content_->size())) {
     return;
   }
   if (!is_packed) {
     std::vector<Bytes> parts;
     columns = pack_columns(columns, parts);
+    Bytes packed;
     for (const Bytes& part : parts) {
-      content.insert(content.end(), part.begin(), part.end());
+      packed.insert(packed.end(), part.begin(), part.end());
     }
+    content_ = std::make_shared<const Bytes>(std::move(packed));
+    offset = 0;
   }
-  content_ = std::make_shared<const Bytes>(std::move(content));
   is_valid_ = assign_columns(columns, offset);
   format_version_ = is_valid_ ? static_cast<std::uint32_t>(format_version) : 0;
 }
@@ -203,6 +201,12 @@ PackedColumn ColumnReader::take_column(std::size_t column, std::size_t size) {
   require(source.values.size == size);
   source.next = source.values.size;
   return source.values;
+}
+
+ByteView ColumnReader::take_bytes(std::size_t column) {
+  const PackedColumn values = take_column(column, columns_[column].values.size);
+  require(values.size == 0 || (values.width == 1 && values.minimum == 0));
+  return is_valid_ ? ByteView(values.bytes, values.size) : ByteView{};
 }
 
 bool ColumnReader::is_complete() const {

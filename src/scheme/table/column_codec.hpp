@@ -3,10 +3,9 @@
 // A section is a few columns of small integers. Values of one kind stand together and sorted
 // lists are stored as differences, which is what makes a section compress.
 
-#include <memory>
 #include <optional>
 
-#include "base/bytes.hpp"
+#include "scheme/table/compression.hpp"
 
 namespace ras {
 
@@ -42,13 +41,16 @@ class ColumnReader {
  public:
   /// column_counts is by format version, from 1. The versions from
   /// first_packed_version are those of encode_packed_columns.
-  ColumnReader(ByteView bytes, std::initializer_list<std::size_t> column_counts,
+  ColumnReader(SectionContent content, std::initializer_list<std::size_t> column_counts,
                std::uint32_t first_packed_version = UINT32_MAX);
+  ColumnReader(ByteView frame, std::initializer_list<std::size_t> column_counts,
+               std::uint32_t first_packed_version = UINT32_MAX)
+      : ColumnReader(decompress_section(frame), column_counts, first_packed_version) {}
 
   /// 0 if the bytes are not a section.
   std::uint32_t get_format_version() const { return format_version_; }
   /// Owns the bytes of every PackedColumn of this reader.
-  const std::shared_ptr<const Bytes>& get_content() const { return content_; }
+  const SectionContent& get_content() const { return content_; }
 
   /// Returns base plus the column's next value, which must lie in [minimum, end).
   std::uint32_t read(std::size_t column, std::int64_t base = 0, std::int64_t minimum = 0,
@@ -69,6 +71,8 @@ class ColumnReader {
   std::uint32_t read_ascending(std::size_t column, std::int64_t& next, std::int64_t end);
   /// Takes a whole column, which must have size values, without checking them.
   PackedColumn take_column(std::size_t column, std::size_t size);
+  /// Takes a whole column whose values range from 0 to at most 255.
+  ByteView take_bytes(std::size_t column);
   void require(bool condition) { is_valid_ = is_valid_ && condition; }
 
   /// Whether nothing failed and every value was read.
@@ -86,7 +90,7 @@ class ColumnReader {
   bool assign_columns(const Columns& layouts, std::size_t offset);
 
   std::vector<Column> columns_;
-  std::shared_ptr<const Bytes> content_;
+  SectionContent content_;
   std::uint32_t format_version_ = 0;
   bool is_valid_ = false;
 };

@@ -75,4 +75,8 @@ std::optional<Bytes> decompress_bytes(ByteView frame, std::size_t max_size) {
   return content;
 }
 
+SectionContent decompress_section(ByteView frame) {
+  return std::make_shared<const Bytes>(decompress_bytes(frame, max_section_size).value_or(Bytes{}));
+}
+
 }  // namespace ras

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <span>
 
@@ -14,5 +15,13 @@ Bytes compress_parts(std::span<const Bytes> parts);
 
 /// Returns nullopt unless frame is one valid frame of at most max_size bytes of content.
 std::optional<Bytes> decompress_bytes(ByteView frame, std::size_t max_size);
+
+inline constexpr std::size_t max_section_size = 4 << 20;
+
+/// A table's section after its decompression.
+using SectionContent = std::shared_ptr<const Bytes>;
+
+/// The content is empty if frame is malformed.
+SectionContent decompress_section(ByteView frame);
 
 }  // namespace ras

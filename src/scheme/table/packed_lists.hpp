@@ -1,79 +1,74 @@
 #pragma once
 
-// The terms and the constraints' feeders, as a section of format level 1 stores them. They are
+// The terms and the constraints' feeders, as a section of format level 2 stores them. They are
 // nearly all of a table, and a field node reads them only for an event, so it leaves them in the
 // decompressed section. Reading allocates nothing.
 //
-// The constructors check the lengths of the lists, and leave the values to the reader: a term with
-// an unknown member is never active, and a feeder index must be checked before it is used.
+// A column is a sequence of the lists of number_list.hpp, each of which starts with a tag. The
+// numbers of one item are adjacent, so that a changed item is one edit for section_delta.hpp.
+//
+// The constructors only find the lists, and leave the values to the reader: a term with an unknown
+// member is never active, and a feeder index must be checked before it is used.
 
 #include "scheme/table/arming_table.hpp"
 #include "scheme/table/column_codec.hpp"
+#include "scheme/table/number_list.hpp"
 
 namespace ras {
 
-/// Lists of terms. The terms of one list have the same number of members.
-class PackedTerms {
- public:
-  /// The lengths of the lists, one column for each member, and the weights.
-  static constexpr std::size_t column_count = 2 + ContingencySet::max_size;
+enum class WeightCode : std::uint8_t {
+  plain,
+  /// One byte for a weight of up to 4 significant bits, in which the next such weight is 1 more.
+  logarithmic,
+};
 
-  /// Appends a list of those terms that have size members. Their lowest is stored relative to base.
-  static void append_list(std::span<const Term> terms, std::size_t size, ContingencyId base,
-                          std::span<std::vector<std::int64_t>> columns);
+/// Terms of one size with a common member, the pivot. Each item has the other members, as increases
+/// from the previous item, and then the weight.
+struct PackedTermList {
+  /// The logarithmic codes below this are an exponent and a mantissa. The others add the weight.
+  static constexpr std::uint64_t first_exact_code = 240;
 
-  PackedTerms(ColumnReader& reader, std::size_t first_column, std::size_t list_count);
+  const std::uint8_t* items = nullptr;
+  std::size_t size = 0;
+  WeightCode weight_code = WeightCode::plain;
 
-  /// Calls visit with the members and the weight of each term whose members all satisfy is_member.
-  /// size and base are those of append_list.
-  void visit_terms(std::size_t list, std::size_t size, ContingencyId base, const auto& is_member,
-                   const auto& visit) const {
-    std::array<ContingencyId, ContingencySet::max_size> members{base, base, base};
-    for (std::size_t index = offsets_[list]; index < offsets_[list + 1]; ++index) {
-      bool has_new_member = false;
-      std::size_t rank = 0;
-      // The later members are next needed once this one has changed, and are then relative to it.
-      for (; rank < size; ++rank) {
-        const auto difference = static_cast<ContingencyId>(members_[rank][index]);
-        members[rank] = members[has_new_member ? rank - 1 : rank] + difference;
-        has_new_member |= difference != 0;
-        if (!is_member(members[rank])) {
-          break;
-        }
+  /// Calls visit with the other members and the weight of each term whose other members all satisfy
+  /// is_member.
+  void visit_terms(const auto& is_member, const auto& visit) const {
+    std::array<ContingencyId, ContingencySet::max_size - 1> members{};
+    for (NumberReader reader(items); reader.has_next();) {
+      const auto step = static_cast<ContingencyId>(size > 1 ? reader.read_number() : 0);
+      members[0] += step;
+      if (size > 2) {
+        members[1] = members[step == 0 ? 1 : 0] + static_cast<ContingencyId>(reader.read_number());
       }
-      if (rank == size) {
-        visit(std::span<const ContingencyId>(members).first(size),
-              static_cast<std::uint32_t>(weights_[index]));
+      const std::uint64_t code = reader.read_number();
+      if ((size < 2 || is_member(members[0])) && (size < 3 || is_member(members[1]))) {
+        visit(std::span<const ContingencyId>(members).first(size - 1), decode_weight(code));
       }
     }
   }
 
   /// The sum of the weights that visit_terms visits.
-  std::uint64_t sum_weights(std::size_t list, std::size_t size, ContingencyId base,
-                            const auto& is_member) const {
+  std::uint64_t sum_weights(const auto& is_member) const {
     std::uint64_t sum = 0;
-    visit_terms(list, size, base, is_member,
-                [&](auto /*members*/, std::uint32_t weight) { sum += weight; });
+    visit_terms(is_member, [&](auto /*members*/, std::uint32_t weight) { sum += weight; });
     return sum;
   }
 
-  /// Appends a list to terms. Returns false unless each term's members ascend, and are below
-  /// contingency_count.
-  bool unpack_list(std::size_t list, std::size_t size, ContingencyId base,
-                   std::size_t contingency_count, std::vector<Term>& terms) const;
-
- private:
-  std::shared_ptr<const Bytes> content_;
-  /// The index of each list's first term, and then the number of terms.
-  std::vector<std::uint32_t> offsets_;
-  std::array<PackedColumn, ContingencySet::max_size> members_;
-  PackedColumn weights_;
+  std::uint32_t decode_weight(std::uint64_t code) const {
+    if (weight_code == WeightCode::plain || code < 16) {
+      return static_cast<std::uint32_t>(code);
+    }
+    return static_cast<std::uint32_t>(code < first_exact_code ? (8 + code % 8) << (code / 8 - 1)
+                                                              : code - first_exact_code);
+  }
 };
 
-/// StormBudget::terms and overlaps, with one list for each size and lowest member.
+/// StormBudget::terms and overlaps. The pivot of a list is its lowest member.
 class PackedStormTerms {
  public:
-  static constexpr std::size_t column_count = 2 * PackedTerms::column_count;
+  static constexpr std::size_t column_count = 2;
 
   static void append_lists(const CommonSection& common,
                            std::span<std::vector<std::int64_t>> columns);
@@ -83,13 +78,15 @@ class PackedStormTerms {
   // Both read the terms whose members all satisfy is_member, and whose lowest is first. The table
   // must know that contingency.
   std::uint64_t sum_weights(std::size_t size, ContingencyId first, const auto& is_member) const {
-    return terms_.sum_weights(get_list(size, first), size, first, is_member);
+    return is_member(first) ? get_list(terms_, size, first).sum_weights(is_member) : 0;
   }
   std::uint32_t find_max_overlap(ContingencyId first, const auto& is_member) const {
     std::uint32_t overlap = 0;
-    overlaps_.visit_terms(
-        get_list(2, first), 2, first, is_member,
-        [&](auto /*members*/, std::uint32_t weight) { overlap = std::max(overlap, weight); });
+    if (is_member(first)) {
+      get_list(overlaps_, 2, first).visit_terms(is_member, [&](auto, std::uint32_t weight) {
+        overlap = std::max(overlap, weight);
+      });
+    }
     return overlap;
   }
 
@@ -97,20 +94,23 @@ class PackedStormTerms {
   bool unpack_terms(StormBudget& storm) const;
 
  private:
-  std::size_t get_list(std::size_t size, ContingencyId first) const {
-    return (size - 1) * contingency_count_ + first;
+  /// The items of each list, by pivot and then by size.
+  using ListIndex = std::vector<const std::uint8_t*>;
+
+  static PackedTermList get_list(const ListIndex& index, std::size_t size, ContingencyId first) {
+    return {index[first * ContingencySet::max_size + size - 1], size, WeightCode::logarithmic};
   }
 
-  std::size_t contingency_count_;
-  PackedTerms terms_;
-  PackedTerms overlaps_;
+  SectionContent content_;
+  ListIndex terms_;
+  ListIndex overlaps_;
 };
 
-/// ZoneSection::constraints, with one list of terms for each constraint and size.
+/// ZoneSection::constraints. Each is its lists of terms, and then the list of its feeders.
 class PackedConstraints {
  public:
-  /// The IDs, the numbers of feeders, their indices, their thresholds, and the terms.
-  static constexpr std::size_t column_count = 4 + PackedTerms::column_count;
+  /// The IDs, and the lists.
+  static constexpr std::size_t column_count = 2;
 
   static void append_constraints(std::span<const Constraint> constraints,
                                  std::span<std::vector<std::int64_t>> columns);
@@ -123,20 +123,31 @@ class PackedConstraints {
   std::uint64_t compute_level(std::size_t constraint, std::size_t max_size,
                               const auto& is_member) const {
     std::uint64_t level = 0;
-    for (std::size_t size = 1; size <= std::min(max_size, ContingencySet::max_size); ++size) {
-      level += terms_.sum_weights(get_list(constraint, size), size, 0, is_member);
+    for (const TermListEntry& entry : get_term_lists(constraint)) {
+      if (entry.size <= max_size && is_member(entry.pivot)) {
+        level += PackedTermList{lists_.data() + entry.offset, entry.size}.sum_weights(is_member);
+      }
     }
     return level;
   }
 
-  /// Visits the constraint's feeders whose threshold is below level.
+  /// Visits the constraint's feeders whose threshold is below level. Their list has runs of
+  /// consecutive indices. In a list with thresholds, the steps of a run's thresholds follow it.
   void visit_feeders(std::size_t constraint, std::uint64_t level, const auto& visit) const {
-    ArmedFeeder armed;
-    for (std::size_t index = feeder_offsets_[constraint];
-         index < feeder_offsets_[constraint + 1] && armed.threshold < level; ++index) {
-      armed.feeder_index += static_cast<std::uint32_t>(feeder_indices_[index]);
-      armed.threshold += static_cast<std::uint32_t>(thresholds_[index]);
-      if (armed.threshold < level) {
+    if (level == 0) {
+      return;
+    }
+    NumberReader reader(lists_.data() + constraints_[constraint].feeder_offset);
+    const bool has_thresholds = reader.read_number() == threshold_list_tag;
+    for (ArmedFeeder armed; reader.has_next();) {
+      const std::uint64_t start = reader.read_number();
+      armed.feeder_index += static_cast<std::uint32_t>(decode_zigzag(start / 2));
+      const std::uint64_t length = start % 2 == 0 ? 1 : 2 + reader.read_number() % max_run_length;
+      for (std::uint64_t index = 0; index < length; ++index, ++armed.feeder_index) {
+        armed.threshold += static_cast<std::uint32_t>(has_thresholds ? reader.read_number() : 0);
+        if (armed.threshold >= level) {
+          return;
+        }
         visit(armed);
       }
     }
@@ -146,16 +157,40 @@ class PackedConstraints {
   bool unpack_constraints(std::size_t contingency_count, ZoneSection& zone) const;
 
  private:
-  static std::size_t get_list(std::size_t constraint, std::size_t size) {
-    return constraint * ContingencySet::max_size + size - 1;
+  /// The tag of a list of feeders is this, or 0 if all of its thresholds are 0.
+  static constexpr std::uint64_t threshold_list_tag = 1;
+  /// Bounds the feeders that a section of a given size can list.
+  static constexpr std::uint64_t max_run_length = 64;
+
+  struct TermListEntry {
+    ContingencyId pivot = 0;
+    /// Of the items, in lists_.
+    std::uint32_t offset : 30 = 0;
+    std::uint32_t size : 2 = 0;
+  };
+
+  struct ConstraintEntry {
+    /// In term_lists_.
+    std::uint32_t term_list_end = 0;
+    /// Of the tag, in lists_.
+    std::uint32_t feeder_offset = 0;
+  };
+
+  static void append_feeders(std::span<const ArmedFeeder> feeders,
+                             std::vector<std::int64_t>& column);
+
+  std::span<const TermListEntry> get_term_lists(std::size_t constraint) const {
+    return std::span(term_lists_)
+        .first(constraints_[constraint].term_list_end)
+        .subspan(constraint == 0 ? 0 : constraints_[constraint - 1].term_list_end);
   }
 
+  SectionContent content_;
   /// Each is the distance from the previous ID, less 1.
   PackedColumn ids_;
-  std::vector<std::uint32_t> feeder_offsets_;
-  PackedColumn feeder_indices_;
-  PackedColumn thresholds_;
-  PackedTerms terms_;
+  ByteView lists_;
+  std::vector<TermListEntry> term_lists_;
+  std::vector<ConstraintEntry> constraints_;
 };
 
 }  // namespace ras

@@ -315,8 +315,8 @@ Bytes encode_common_section(const CommonSection& common, SectionLayout layout) {
                          columns, has_units ? unit_format_version : running_maximum_format_version);
 }
 
-std::optional<CommonSection> decode_common_section(ByteView bytes, ListForm form) {
-  ColumnReader reader(bytes,
+std::optional<CommonSection> decode_common_section(SectionContent content, ListForm form) {
+  ColumnReader reader(std::move(content),
                       {gain_losses, radial_lines, max_powers, packed_storm_terms,
                        packed_storm_terms + unit_column_count, common_column_count,
                        common_column_count + unit_column_count + pair_unit_column_count},
@@ -388,9 +388,10 @@ Bytes encode_zone_section(const ZoneSection& zone, SectionLayout layout) {
   return encode_packed_columns(columns, packed_zone_format_version);
 }
 
-std::optional<ZoneSection> decode_zone_section(const CommonSection& common, ByteView bytes,
+std::optional<ZoneSection> decode_zone_section(const CommonSection& common, SectionContent content,
                                                ListForm form) {
-  ColumnReader reader(bytes, {balance_loads, plain_zone_column_count, zone_column_count},
+  ColumnReader reader(std::move(content),
+                      {balance_loads, plain_zone_column_count, zone_column_count},
                       packed_zone_format_version);
   const bool is_packed = reader.get_format_version() >= packed_zone_format_version;
   ZoneSection zone;

@@ -3,8 +3,8 @@
 // The compressed encoding of table sections. A decoder returns nullopt for an unknown format
 // version and for any content that breaks an invariant of table/arming_table.hpp.
 
-#include "base/bytes.hpp"
 #include "scheme/table/arming_table.hpp"
+#include "scheme/table/compression.hpp"
 
 namespace ras {
 
@@ -26,10 +26,20 @@ enum class ListForm : std::uint8_t {
   packed,
 };
 
-std::optional<CommonSection> decode_common_section(ByteView bytes,
+std::optional<CommonSection> decode_common_section(SectionContent content,
                                                    ListForm form = ListForm::unpacked);
 /// Also checks the zone, feeder and contingency IDs against the counts in common.
-std::optional<ZoneSection> decode_zone_section(const CommonSection& common, ByteView bytes,
+std::optional<ZoneSection> decode_zone_section(const CommonSection& common, SectionContent content,
                                                ListForm form = ListForm::unpacked);
+
+// The same, from the encoders' frames.
+inline std::optional<CommonSection> decode_common_section(ByteView frame,
+                                                          ListForm form = ListForm::unpacked) {
+  return decode_common_section(decompress_section(frame), form);
+}
+inline std::optional<ZoneSection> decode_zone_section(const CommonSection& common, ByteView frame,
+                                                      ListForm form = ListForm::unpacked) {
+  return decode_zone_section(common, decompress_section(frame), form);
+}
 
 }  // namespace ras

@@ -1,0 +1,78 @@
+#include "controller/tables/delta_policy.hpp"
+
+#include <gtest/gtest.h>
+
+namespace ras {
+namespace {
+
+/// Every node holds the base, version 5.
+class DeltaPolicyTest : public testing::Test {
+ protected:
+  static constexpr TableId previous{TimePoint(8s), 4, 44};
+  static constexpr TableId base{TimePoint(10s), 5, 55};
+
+  DeltaPolicyTest() {
+    history.tables[base] = std::make_shared<const StoredTable>(
+        StoredTable{.image = {.id = base, .header = {.activation_time = TimePoint(11s)}}});
+    const auto make_nodes = [&](Role role, std::size_t count) {
+      return std::vector(count, NodeHealth{.node = {role, 0},
+                                           .is_silent = false,
+                                           .heartbeat = {.sent_at = now, .newest_table = base}});
+    };
+    health = {.substations = make_nodes(Role::substation, 320),
+              .detectors = make_nodes(Role::detector, 20)};
+  }
+
+  bool is_delta_pushed(std::uint64_t base_digest_prefix = base.digest_prefix) {
+    TableImage image{.delta = TableDelta{base_digest_prefix}};
+    policy.review_delta(image, history, health, now);
+    now += timing::table_period;
+    return image.delta.has_value();
+  }
+
+  static void set_newest_tables(std::vector<NodeHealth>& nodes, std::size_t count,
+                                const TableId& table) {
+    for (NodeHealth& node : std::span(nodes).first(count)) {
+      node.heartbeat.newest_table = table;
+    }
+  }
+
+  TimePoint now{12s};
+  History history;
+  FieldHealth health;
+  DeltaPolicy policy;
+};
+
+TEST_F(DeltaPolicyTest, WholeTableIsPushedIfManyNodesLackTheBase) {
+  set_newest_tables(health.substations, 10, {});
+  set_newest_tables(health.detectors, 2, {});
+  EXPECT_TRUE(is_delta_pushed());
+  EXPECT_FALSE(is_delta_pushed(previous.digest_prefix));
+  set_newest_tables(health.substations, 11, {});
+  EXPECT_FALSE(is_delta_pushed());
+  health.substations.front().is_silent = true;
+  EXPECT_TRUE(is_delta_pushed());
+  set_newest_tables(health.detectors, 3, previous);
+  EXPECT_FALSE(is_delta_pushed());
+}
+
+TEST_F(DeltaPolicyTest, SubstationLagsOnlyByAHeartbeatFromAfterTheActivation) {
+  set_newest_tables(health.substations, 320, previous);
+  EXPECT_FALSE(is_delta_pushed());
+  for (NodeHealth& node : health.substations) {
+    node.heartbeat.sent_at = TimePoint(10500ms);
+  }
+  EXPECT_TRUE(is_delta_pushed());
+}
+
+TEST_F(DeltaPolicyTest, WholePushesAreRationedWhileTheNodesKeepLagging) {
+  set_newest_tables(health.substations, 320, {});
+  std::string pushes;
+  for (int count = 0; count < 20; ++count) {
+    pushes += is_delta_pushed() ? 'd' : 'W';
+  }
+  EXPECT_EQ(pushes, "WWWWddddWdddddddWddd");
+}
+
+}  // namespace
+}  // namespace ras

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "arming/analysis/excess_scan.hpp"
+#include "arming/network/pair_set.hpp"
 #include "arming/planning/surplus_margins.hpp"
 #include "arming/units/available_units.hpp"
 #include "base/sort_unique.hpp"
@@ -88,7 +89,7 @@ class ExcessBoundTest : public ArmingTest, public testing::WithParamInterface<st
     limits.allowances_mw[id] = 0.9 * loss_mw;
   }
 
-  void draw_pairs() {
+  void draw_pairs(bool has_units = true) {
     for (DraftConstraint& list : lists) {
       for (Rank rank = draw_below(40); list.ranks.size() < 30; rank += 1 + draw_below(3)) {
         list.thresholds.push_back(2 * list.ranks.size());
@@ -103,8 +104,8 @@ class ExcessBoundTest : public ArmingTest, public testing::WithParamInterface<st
         }
         if (second < first) {
           draft.add_amendment(
-              {{first, second}, {{&lists.at(draw_below(lists.size())), weight, weight}}});
-        } else if (second > first && weight < 4) {
+              {{first, second}, {{&lists.at(draw_below(lists.size())), weight, weight}}, {}, 1});
+        } else if (has_units && second > first && weight < 4) {
           trips.set_pair_selection({first, second}, draw_units());
           draft.set_pair_units(first, trips.get_pair_selections(first));
         }
@@ -125,7 +126,8 @@ class ExcessBoundTest : public ArmingTest, public testing::WithParamInterface<st
         set.insert(rest % count);
       }
       const auto is_valid = [&](ContingencyId id) {
-        return std::ranges::count(set, id) == 1 || (id < supply_count && id != 3);
+        const ContingencyRule& rule = draft.get_common().contingencies[id];
+        return std::ranges::count(set, id) == 1 || (rule.loss > 0 && rule.loss == rule.supply);
       };
       if (draft.can_have_terms(set) && std::ranges::all_of(set, is_valid)) {
         excesses_mw[set] = bound.compute_excess_mw(kind, set, entry);
@@ -204,6 +206,39 @@ TEST_P(ExcessBoundTest, NoSetHasLessThanItsStatedMarginWhateverTheWork) {
       }
     }
   }
+}
+
+TEST_P(ExcessBoundTest, CapsHoldForTriplesOnceTheirOwnWorkHasRunOut) {
+  const auto clear_largest_single = [&](const ContingencySet& set, double) {
+    const ContingencyId id = std::ranges::max(set, {}, [&](ContingencyId member) {
+      return order.compute_load_mw(draft.get_singles()[member].shed.members) +
+             double(draft.get_max_loss(member));
+    });
+    const bool has_entry =
+        draft.get_max_loss(id) > 0 || !draft.get_singles()[id].shed.members.empty();
+    trips.set_selection(id, {});
+    draft.set_single(id, {}, {.shed = Shed(outages, order)});
+    return has_entry;
+  };
+  const auto remove_term = [&](const ContingencySet& set, double) {
+    return set.size() > 1 && std::ranges::any_of(list_pairs(set), [&](const ContingencySet& pair) {
+             return draft.remove_amendment(pair);
+           });
+  };
+  const auto expect_caps_hold = [&] {
+    for (const auto& [set, excess_mw] : compute_excesses(make_bound(), LimitKind::caps, 3)) {
+      ASSERT_LE(excess_mw, 0) << set[0] << " " << set[1] << " " << set[2];
+    }
+  };
+  limits.surplus_mw = 1e6;
+  limits.cuts[20].clear();
+  ExcessProof proof{.remaining_cap_work_count = 0};
+  EXPECT_THAT(reduce_excessive_entries(draft, limits, 1, clear_largest_single, proof),
+              testing::IsEmpty());
+  expect_caps_hold();
+  draw_pairs(false);
+  reduce_excessive_terms(draft, limits, 1, remove_term, proof);
+  expect_caps_hold();
 }
 
 // A bound that ignores the credits counts such an entry twice: as a loss, and as relief.

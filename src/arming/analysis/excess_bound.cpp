@@ -269,6 +269,12 @@ float ExcessBound::bound_excesses(LimitKind kind, SetRow row, Eigen::ArrayXf& ex
   });
 }
 
+float ExcessBound::bound_excess_mw(LimitKind kind, const ContingencySet& triple) const {
+  Eigen::ArrayXf excesses_mw;
+  bound_excesses(kind, {triple[0] + 1, triple[1] + 1}, excesses_mw);
+  return excesses_mw[triple[2] + 1];
+}
+
 // Load that is shed in a split-off area does not raise the frequency, but it counts
 // towards the caps.
 double ExcessBound::compute_excess_mw(LimitKind kind, const ContingencySet& set,

@@ -57,6 +57,7 @@ class ExcessBound {
   /// the largest. They are minus infinity for a set with a member that is not armed, or that occurs
   /// twice and is no loss of supply with a gain of at most 1.
   float bound_excesses(LimitKind kind, SetRow row, Eigen::ArrayXf& excesses_mw) const;
+  float bound_excess_mw(LimitKind kind, const ContingencySet& triple) const;
   /// Not positive for a set within its limit. entry is scratch space.
   double compute_excess_mw(LimitKind kind, const ContingencySet& set, CaseEntry& entry) const;
 

@@ -50,30 +50,32 @@ double ExcessScan::get_max_unchecked_mw() const {
   return checked_count_ < rows_.size() ? rows_[checked_count_].max_excess_mw : min_excess_mw_;
 }
 
-std::vector<SetExcess> ExcessScan::check_batch(double min_excess_mw) {
+std::vector<SetExcess> ExcessScan::check_batch(double min_excess_mw, bool is_exact) {
   const auto batch = std::span(rows_).subspan(checked_count_,
                                               std::min(batch_size_, rows_.size() - checked_count_));
   checked_count_ += batch.size();
   batch_size_ = std::min(2 * batch_size_, max_excess_batch_size);
   std::vector<std::vector<SetExcess>> found(batch.size());
   std::vector<std::uint64_t> entry_counts(batch.size());
-  run_parallel_for(batch.size(), thread_count_,
-                   [&, entry = bound_.get_table().make_case_entry(),
-                    excesses_mw = Eigen::ArrayXf()](std::size_t index) mutable {
-                     const SetRow row = batch[index].row;
-                     bound_.bound_excesses(kind_, row, excesses_mw);
-                     for (std::uint32_t third = row.second; third < excesses_mw.size(); ++third) {
-                       if (excesses_mw[third] <= min_excess_mw) {
-                         continue;
-                       }
-                       ++entry_counts[index];
-                       const ContingencySet set = row.make_set(third);
-                       if (const double excess_mw = bound_.compute_excess_mw(kind_, set, entry);
-                           excess_mw > min_excess_mw) {
-                         found[index].push_back({set, excess_mw});
-                       }
-                     }
-                   });
+  run_parallel_for(
+      batch.size(), thread_count_,
+      [&, entry = bound_.get_table().make_case_entry(),
+       excesses_mw = Eigen::ArrayXf()](std::size_t index) mutable {
+        const SetRow row = batch[index].row;
+        bound_.bound_excesses(kind_, row, excesses_mw);
+        for (std::uint32_t third = row.second; third < excesses_mw.size(); ++third) {
+          if (excesses_mw[third] <= min_excess_mw) {
+            continue;
+          }
+          entry_counts[index] += is_exact ? 1 : 0;
+          const ContingencySet set = row.make_set(third);
+          if (const double excess_mw =
+                  is_exact ? bound_.compute_excess_mw(kind_, set, entry) : excesses_mw[third];
+              excess_mw > min_excess_mw) {
+            found[index].push_back({set, excess_mw});
+          }
+        }
+      });
   work_count_ += std::reduce(entry_counts.begin(), entry_counts.end());
   std::vector<SetExcess> sets;
   std::ranges::for_each(found, [&](const auto& part) { append(sets, part); });

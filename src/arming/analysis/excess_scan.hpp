@@ -20,8 +20,9 @@ class ExcessScan {
   /// An upper bound for the sets that no batch has checked, or the constructor's min_excess_mw.
   double get_max_unchecked_mw() const;
   /// The sets of the next batch with an excess above min_excess_mw, the largest first. Each batch
-  /// has twice the rows of the previous one, up to a limit.
-  std::vector<SetExcess> check_batch(double min_excess_mw);
+  /// has twice the rows of the previous one, up to a limit. Without is_exact, a set's bound
+  /// counts as its excess.
+  std::vector<SetExcess> check_batch(double min_excess_mw, bool is_exact = true);
   /// Makes the next batch as small as the first.
   void reset_batch_size() { batch_size_ = min_batch_size; }
   /// Since the previous call. The exact entry of one set counts 1.

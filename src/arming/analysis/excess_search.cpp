@@ -47,10 +47,19 @@ class ExcessSearch {
   std::vector<ContingencySet> list_remaining_sets() const { return merge_unique(remaining_); }
 
  private:
-  /// Returns false if the work has run out. Nothing else would enforce the caps.
+  bool is_exact(LimitKind kind, std::size_t size) const {
+    return kind != LimitKind::caps || size < ContingencySet::max_size ||
+           proof_.remaining_cap_work_count > 0;
+  }
+
+  /// Returns whether the search of such sets goes on.
   bool consume_work(LimitKind kind, std::size_t size, std::uint64_t work_count) {
-    if (size < ContingencySet::max_size || kind == LimitKind::caps) {
+    if (size < ContingencySet::max_size) {
       return true;
+    }
+    if (kind == LimitKind::caps) {
+      proof_.remaining_cap_work_count -= std::min(work_count, proof_.remaining_cap_work_count);
+      return changes_singles_ || is_exact(kind, size);
     }
     proof_.max_size = work_count > proof_.remaining_work_count ? size - 1 : proof_.max_size;
     proof_.remaining_work_count -= std::min(work_count, proof_.remaining_work_count);
@@ -61,7 +70,7 @@ class ExcessSearch {
     std::vector<ContingencySet>& remaining = remaining_.emplace_back();
     ExcessScan scan(bound_, kind, size, 0, thread_count_);
     while (consume_work(kind, size, scan.take_work_count()) && scan.get_max_unchecked_mw() > 0) {
-      for (const SetExcess& found : scan.check_batch(0)) {
+      for (const SetExcess& found : scan.check_batch(0, is_exact(kind, size))) {
         scan.reset_batch_size();
         if (!reduce_set(kind, found.set)) {
           remaining.push_back(found.set);
@@ -71,13 +80,31 @@ class ExcessSearch {
         }
       }
     }
+    if (!changes_singles_ && !is_exact(kind, size)) {
+      remove_capped_terms();
+    }
+  }
+
+  /// The triples of capped members then have only their singles, which an earlier search has
+  /// proved.
+  void remove_capped_terms() {
+    const std::vector<double>& caps_mw = bound_.get_limits().caps_mw;
+    for (ContingencyId first = 0; first < caps_mw.size(); ++first) {
+      for (ContingencyId second = 0; second < first; ++second) {
+        while (std::isfinite(caps_mw[first] + caps_mw[second]) &&
+               reduce_entry_({first, second}, HUGE_VAL)) {
+        }
+      }
+    }
   }
 
   /// Returns false if the set cannot be reduced to its limit.
   bool reduce_set(LimitKind kind, const ContingencySet& set) {
     for (int round = 0; consume_work(kind, set.size(), round == 0 ? 1 : reduction_work_count);
          ++round) {
-      const double excess_mw = bound_.compute_excess_mw(kind, set, entry_);
+      const double excess_mw = is_exact(kind, set.size())
+                                   ? bound_.compute_excess_mw(kind, set, entry_)
+                                   : bound_.bound_excess_mw(kind, set);
       if (excess_mw <= 0) {
         break;
       }

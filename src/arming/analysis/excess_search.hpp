@@ -17,6 +17,9 @@ struct ExcessProof {
   /// Up to this size, sets are kept within the surplus. It falls to 2 once the work has run out,
   /// and the storm budget must then bound the triples. Caps hold for triples in any case.
   std::uint32_t max_size = ContingencySet::max_size;
+  /// The same work for the caps. Once it has run out, singles are reduced until the bound alone
+  /// proves the caps, and no pair of capped members keeps a term.
+  std::uint64_t remaining_cap_work_count = 2'000'000;
 };
 
 /// Calls reduce_entry for every set of up to proof.max_size armed events whose entry exceeds its

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "arming/estimation/island_views.hpp"
+#include "base/parallel_for.hpp"
 #include "base/sort_unique.hpp"
 #include "scheme/table/entry.hpp"
 
@@ -109,12 +110,18 @@ IslandEntries::IslandEntries(const GridModel& model, const GridSnapshot& snapsho
     return;
   }
   const IslandViews views(model, point);
-  for (const auto& [index, contingencies] : views.get_contingencies()) {
+  const std::vector<std::pair<std::uint32_t, std::vector<ContingencyId>>> members(
+      views.get_contingencies().begin(), views.get_contingencies().end());
+  islands_.resize(members.size());
+  run_parallel_for(members.size(), options.thread_count, [&](std::size_t position) {
+    const auto& [index, contingencies] = members[position];
     ComputedTable computed =
         compute_table(model, views.restrict_snapshot(snapshot, index), settings,
                       {.thread_count = options.thread_count,
                        .includes_combinations = options.includes_combinations,
-                       .overdue_token = options.overdue_token});
+                       .overdue_token = options.overdue_token,
+                       .max_triple_work_count = options.max_triple_work_count,
+                       .max_excess_work_count = options.max_excess_work_count});
     // The states in the main table decide which constraints act.
     for (const ContingencyId id : contingencies) {
       if (ContingencyState& state = computed.table.common.contingencies[id].state;
@@ -122,8 +129,8 @@ IslandEntries::IslandEntries(const GridModel& model, const GridSnapshot& snapsho
         state = ContingencyState::armed;
       }
     }
-    islands_.push_back({contingencies, std::move(computed)});
-  }
+    islands_[position] = {contingencies, std::move(computed)};
+  });
 }
 
 void IslandEntries::replace_insecure_cases(std::vector<ContingencySet>& cases) const {

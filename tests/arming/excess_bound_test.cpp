@@ -103,8 +103,8 @@ class ExcessBoundTest : public ArmingTest, public testing::WithParamInterface<st
           continue;
         }
         if (second < first) {
-          draft.add_amendment(
-              {{first, second}, {{&lists.at(draw_below(lists.size())), weight, weight}}, {}, 1});
+          draft.add_amendments(std::array{Amendment{
+              {first, second}, {{&lists.at(draw_below(lists.size())), weight, weight}}, {}, 1}});
         } else if (has_units && second > first && weight < 4) {
           trips.set_pair_selection({first, second}, draw_units());
           draft.set_pair_units(first, trips.get_pair_selections(first));
@@ -113,7 +113,11 @@ class ExcessBoundTest : public ArmingTest, public testing::WithParamInterface<st
     }
   }
 
-  ExcessBound make_bound() const { return {draft, limits, compute_term_charges_mw(draft, 1), 3}; }
+  ExcessBound make_bound() const {
+    ExcessBound bound(draft, limits, 3);
+    bound.add_pairs(compute_term_charges_mw(draft, 1));
+    return bound;
+  }
 
   /// Of every set of the size that the entry rule can get, from its exact entry.
   std::map<ContingencySet, double> compute_excesses(const ExcessBound& bound, LimitKind kind,
@@ -181,11 +185,11 @@ TEST_P(ExcessBoundTest, ScanFindsExactlyWhatAnEnumerationFinds) {
 }
 
 TEST_P(ExcessBoundTest, FollowsTheSinglesThatChange) {
-  ExcessBound bound = make_bound();
+  ExcessBound bound(draft, limits, 1);
   for (const ContingencyId id : {1, 5, 9, 20, 21}) {
     draw_single(id);
-    bound.update_member(id);
   }
+  bound.update_members();
   expect_exact_scans(bound);
 }
 

@@ -29,8 +29,8 @@ class TripleSearchTest : public ArmingTest, public testing::WithParamInterface<s
         insecure_pairs.insert(ids[0], ids[1]);
       } else if (random() % 3 == 0) {
         const auto weight = static_cast<std::uint32_t>(1 + random() % 15);
-        draft.add_amendment(
-            {{ids[0], ids[1]}, {{&lists[random() % lists.size()], weight, weight}}});
+        draft.add_amendments(std::array{
+            Amendment{{ids[0], ids[1]}, {{&lists[random() % lists.size()], weight, weight}}}});
       }
     }
   }

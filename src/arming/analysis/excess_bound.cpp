@@ -27,7 +27,7 @@ ContingencySet SetRow::make_set(std::uint32_t third) const {
 }
 
 ExcessBound::ExcessBound(const DraftTable& table, const ShedLimits& limits,
-                         const TermCharges& charges, std::size_t thread_count)
+                         std::size_t thread_count)
     : table_(table), limits_(limits), members_(table.get_singles().size() + 1) {
   const Eigen::Index count = std::ssize(members_);
   for (auto* values :
@@ -49,20 +49,40 @@ ExcessBound::ExcessBound(const DraftTable& table, const ShedLimits& limits,
       }
     }
   });
+}
+
+void ExcessBound::add_pairs(const TermCharges& charges) {
   for (std::size_t id = 0; id < charges.size(); ++id) {
-    const std::vector<DraftTerm>& terms = table.get_constraints()[id].terms;
+    const std::vector<DraftTerm>& terms = table_.get_constraints()[id].terms;
     for (std::size_t index = 0; index < terms.size(); ++index) {
       if (const ContingencySet& set = terms[index].term.contingencies; set.size() == 2) {
         add_pair_charge(set[0], set[1], charges[id][index]);
       }
     }
   }
-  for (ContingencyId id = 0; id < table.get_singles().size(); ++id) {
+  for (ContingencyId id = 0; id < table_.get_singles().size(); ++id) {
     charge_pair_units(id);
   }
 }
 
+ContingencyRule ExcessBound::copy_single_rule(ContingencyId id) const {
+  ContingencyRule rule = table_.get_common().contingencies[id];
+  rule.pair_units.clear();
+  return rule;
+}
+
+void ExcessBound::update_members() {
+  for (ContingencyId id = 0; id < table_.get_singles().size(); ++id) {
+    update_member(id);
+  }
+}
+
 void ExcessBound::update_member(ContingencyId id) {
+  if (const Member& member = members_[id + 1];
+      member.rule == copy_single_rule(id) &&
+      member.ranks == table_.get_singles()[id].shed.members) {
+    return;
+  }
   describe_member(id);
   describe_pairs(id, get_index_count());
   for (Eigen::ArrayXXf* const matrix : {&overlaps_mw_, &shared_credits_, &charges_mw_}) {
@@ -76,7 +96,9 @@ void ExcessBound::describe_member(ContingencyId id) {
   const ShedOrder& order = table_.get_order();
   const ContingencyRule& rule = table_.get_common().contingencies[id];
   const RankSet& ranks = table_.get_singles()[id].shed.members;
-  Member& member = members_[id + 1] = {.is_armed = table_.can_have_terms({id}),
+  Member& member = members_[id + 1] = {.rule = copy_single_rule(id),
+                                       .ranks = ranks,
+                                       .is_armed = table_.can_have_terms({id}),
                                        .can_repeat = rule.loss > 0 && rule.loss == rule.supply};
   if (!member.is_armed) {
     cap_shares_mw_[id + 1] = surplus_shares_mw_[id + 1] = -HUGE_VALF;

@@ -39,15 +39,18 @@ class ExcessBound {
  public:
   static constexpr double tolerance_mw = 1e-3;
 
-  /// table and limits must outlive this. charges are those of the table's terms.
-  ExcessBound(const DraftTable& table, const ShedLimits& limits, const TermCharges& charges,
-              std::size_t thread_count);
+  /// table and limits must outlive this. It has only the single entries at first.
+  ExcessBound(const DraftTable& table, const ShedLimits& limits, std::size_t thread_count);
 
   const DraftTable& get_table() const { return table_; }
   const ShedLimits& get_limits() const { return limits_; }
   std::uint32_t get_index_count() const { return members_.size(); }
-  /// Call it after the contingency's single entry has changed. No pair may have a term or units.
+  /// Follows the single entries that have changed. It must precede add_pairs.
+  void update_members();
   void update_member(ContingencyId id);
+  /// Adds the terms and the units of the table's pairs, once. The bound stays valid if some of them
+  /// are removed later.
+  void add_pairs(const TermCharges& charges);
 
   /// By index, for bound_row_mw: half of the most that any third member adds to its sets.
   Eigen::ArrayXf compute_third_shares_mw(LimitKind kind) const;
@@ -70,11 +73,15 @@ class ExcessBound {
   };
 
   struct Member {
+    /// As describe_member saw them, without the units of pairs.
+    ContingencyRule rule;
+    RankSet ranks;
     std::vector<Credit> credits;
     bool is_armed = false;
     bool can_repeat = true;
   };
 
+  ContingencyRule copy_single_rule(ContingencyId id) const;
   void describe_member(ContingencyId id);
   /// Fills the column of the member, up to end_index.
   void describe_pairs(ContingencyId id, std::uint32_t end_index);

@@ -17,6 +17,21 @@ constexpr int max_exact_round_count = 100;
 /// A reduction plans an entry again, which takes about as long as checking this many sets.
 constexpr std::uint64_t reduction_work_count = 500;
 
+ExcessBound& prepare_bound(const DraftTable& table, const ShedLimits& limits,
+                           std::size_t thread_count, bool needs_pairs, ExcessProof& proof) {
+  if (!proof.bound) {
+    proof.bound = std::make_shared<ExcessBound>(table, limits, thread_count);
+  }
+  if (!proof.has_pairs) {
+    proof.bound->update_members();
+    if (needs_pairs) {
+      proof.bound->add_pairs(compute_term_charges_mw(table, thread_count));
+      proof.has_pairs = true;
+    }
+  }
+  return *proof.bound;
+}
+
 class ExcessSearch {
  public:
   ExcessSearch(const DraftTable& table, const ShedLimits& limits, std::size_t thread_count,
@@ -25,7 +40,7 @@ class ExcessSearch {
         reduce_entry_(reduce_entry),
         changes_singles_(changes_singles),
         proof_(proof),
-        bound_(table, limits, compute_term_charges_mw(table, thread_count), thread_count),
+        bound_(prepare_bound(table, limits, thread_count, !changes_singles, proof)),
         entry_(table.make_case_entry()) {}
 
   /// One pass over all sets. Returns whether the table has changed.
@@ -125,7 +140,7 @@ class ExcessSearch {
   const ReduceEntry& reduce_entry_;
   bool changes_singles_;
   ExcessProof& proof_;
-  ExcessBound bound_;
+  ExcessBound& bound_;
   CaseEntry entry_;
   /// For each size and limit of the last pass.
   std::vector<std::vector<ContingencySet>> remaining_;

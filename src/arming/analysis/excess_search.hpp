@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 
 #include "arming/analysis/excess_bound.hpp"
 
@@ -20,6 +21,10 @@ struct ExcessProof {
   /// The same work for the caps. Once it has run out, singles are reduced until the bound alone
   /// proves the caps, and no pair of capped members keeps a term.
   std::uint64_t remaining_cap_work_count = 2'000'000;
+  /// Null before the first search. Every search must be for the same table and limits.
+  std::shared_ptr<ExcessBound> bound;
+  /// Whether bound has the table's pairs.
+  bool has_pairs = false;
 };
 
 /// Calls reduce_entry for every set of up to proof.max_size armed events whose entry exceeds its
@@ -33,7 +38,8 @@ std::vector<ContingencySet> reduce_excessive_entries(const DraftTable& table,
                                                      ExcessProof& proof);
 
 /// The same if reduce_entry only removes terms or units of pairs. It is one pass, since no other
-/// entry rises. The terms of triples are left out.
+/// entry rises. The terms of triples are left out. After the first call, no single may change, and
+/// no pair may gain a term or a unit.
 void reduce_excessive_terms(const DraftTable& table, const ShedLimits& limits,
                             std::size_t thread_count, const ReduceEntry& reduce_entry,
                             ExcessProof& proof);

@@ -175,8 +175,11 @@ FlowVector DriftExposure::compute_max_margin_changes(std::span<const ShedLoad> s
     zone_injections[zone].push_back({bus, zone_drifts_[zone] * load_mw});
   }
   FlowVector changes = FlowVector::Zero(feeder_norms_.size());
+  FlowVector effect = changes;
   for (const auto& [zone, injections] : zone_injections) {
-    changes += sensitivities_.solve_effect(injections).cast<float>().cwiseAbs();
+    effect.setZero();
+    sensitivities_.add_recurring_effect(injections, effect);
+    changes += effect.cwiseAbs();
   }
   return changes;
 }

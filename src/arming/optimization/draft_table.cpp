@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "arming/network/pair_set.hpp"
+#include "base/parallel_for.hpp"
 #include "scheme/table/entry.hpp"
 #include "scheme/table/unit_rule.hpp"
 
@@ -56,16 +57,6 @@ std::uint64_t DraftTable::compute_loss(const ContingencySet& contingencies) cons
   return loss + UnitSelection(common_, visit_events).compute_added_loss();
 }
 
-void DraftTable::index_last_term(std::uint32_t constraint) {
-  const Term& term = constraints_[constraint].terms.back().term;
-  if (term.contingencies.size() == 2) {
-    auto& weights = pair_weights_[term.contingencies[0]];
-    const ContingencyId second = term.contingencies[1];
-    weights.insert(std::ranges::upper_bound(weights, second, {}, &PairWeight::second),
-                   {second, constraint, term.weight});
-  }
-}
-
 void DraftTable::set_single(ContingencyId id, ContingencyRule rule, SingleEntry single) {
   max_losses_[id] = compute_max_loss(common_, rule);
   common_.contingencies[id] = std::move(rule);
@@ -98,29 +89,66 @@ bool DraftTable::remove_amendment(const ContingencySet& pair) {
          std::exchange(amended_pair_loads_mw_(pair[1], pair[0]), 0) > 0;
 }
 
-void DraftTable::add_amendment(const Amendment& amendment) {
-  if (amendment.contingencies.size() == 2) {
-    if (amended_pair_loads_mw_.size() == 0) {
-      amended_pair_loads_mw_.setZero(std::ssize(singles_), std::ssize(singles_));
+std::vector<std::uint32_t> DraftTable::add_constraints(std::span<const Amendment> amendments) {
+  std::vector<std::uint32_t> indices;
+  auto count = static_cast<std::uint32_t>(constraints_.size());
+  for (const Amendment& amendment : amendments) {
+    for (const ListWeight& weight : amendment.weights) {
+      const auto [item, is_new] = list_indices_.try_emplace(weight.list, count);
+      count += is_new ? 1 : 0;
+      indices.push_back(item->second);
     }
-    amended_pair_loads_mw_(amendment.contingencies[1], amendment.contingencies[0]) =
-        amendment.load_mw;
-  } else {
-    amended_triples_.emplace_back(amendment.contingencies, amendment.load_mw);
-  }
-  for (const auto& [list, weight, level] : amendment.weights) {
-    const auto [index, is_new] = list_indices_.try_emplace(list, constraints_.size());
-    if (is_new) {
-      constraints_.push_back(*list);
+    if (!amendment.plan.ranks.empty()) {
+      indices.push_back(count++);
     }
-    constraints_[index->second].terms.push_back({{amendment.contingencies, weight}, level});
-    index_last_term(index->second);
   }
-  if (!amendment.plan.ranks.empty()) {
-    constraints_.push_back(make_explicit_entry(amendment.contingencies, amendment.plan.ranks,
-                                               amendment.plan.binding_branches));
-    index_last_term(constraints_.size() - 1);
+  constraints_.resize(count);
+  return indices;
+}
+
+void DraftTable::add_amendments(std::span<const Amendment> amendments, std::size_t thread_count) {
+  const std::vector<std::uint32_t> indices = add_constraints(amendments);
+  if (amended_pair_loads_mw_.size() == 0 && !amendments.empty()) {
+    amended_pair_loads_mw_.setZero(std::ssize(singles_), std::ssize(singles_));
   }
+  // Each part has its own constraints and its own first members, and adds to them in order.
+  constexpr std::size_t min_part_size = 500;
+  const std::size_t part_count = std::min(thread_count, 1 + amendments.size() / min_part_size);
+  run_parallel_for(part_count, thread_count, [&](std::size_t part) {
+    const auto is_own = [&](std::size_t index) { return index / 16 % part_count == part; };
+    auto index = indices.begin();
+    for (const auto& [set, weights, plan, load_mw] : amendments) {
+      const bool is_own_pair = set.size() == 2 && is_own(set[0]);
+      const auto add_pair_weight = [&, &pair = set](std::uint32_t weight) {
+        if (is_own_pair) {
+          auto& list = pair_weights_[pair[0]];
+          list.insert(std::ranges::upper_bound(list, pair[1], {}, &PairWeight::second),
+                      {pair[1], *index, weight});
+        }
+        ++index;
+      };
+      for (const auto& [list, weight, level] : weights) {
+        if (DraftConstraint& constraint = constraints_[*index]; is_own(*index)) {
+          if (constraint.ranks.empty() && constraint.terms.empty()) {
+            constraint = *list;
+          }
+          constraint.terms.push_back({{set, weight}, level});
+        }
+        add_pair_weight(weight);
+      }
+      if (!plan.ranks.empty()) {
+        if (is_own(*index)) {
+          constraints_[*index] = make_explicit_entry(set, plan.ranks, plan.binding_branches);
+        }
+        add_pair_weight(1);
+      }
+      if (is_own_pair) {
+        amended_pair_loads_mw_(set[1], set[0]) = load_mw;
+      } else if (set.size() != 2 && part == 0) {
+        amended_triples_.emplace_back(set, load_mw);
+      }
+    }
+  });
 }
 
 void DraftTable::compute_levels(const ContingencySet& contingencies, CaseEntry& entry) const {

@@ -102,7 +102,7 @@ class DraftTable {
   /// Must precede the first amendment. Threads may set different contingencies at once.
   void set_single(ContingencyId id, ContingencyRule rule, SingleEntry single);
   void set_pair_units(ContingencyId first, const std::vector<PairUnits>& pairs);
-  void add_amendment(const Amendment& amendment);
+  void add_amendments(std::span<const Amendment> amendments, std::size_t thread_count = 1);
   /// Must precede the first amendment of a triple. Returns false if the pair has none.
   bool remove_amendment(const ContingencySet& pair);
   /// The load of the entry of a pair that has an amendment, and otherwise 0.
@@ -119,7 +119,8 @@ class DraftTable {
     std::uint32_t weight = 0;
   };
 
-  void index_last_term(std::uint32_t constraint);
+  /// By amendment and weight, with the explicit entry last: the index into constraints_.
+  std::vector<std::uint32_t> add_constraints(std::span<const Amendment> amendments);
   void insert_balance_members(const ContingencySet& contingencies, RankSet& members) const;
   void compute_levels(const ContingencySet& contingencies, CaseEntry& entry) const;
 

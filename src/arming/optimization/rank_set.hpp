@@ -29,6 +29,7 @@ class RankSet {
   void erase_all(const RankSet& other);
   bool intersects(const RankSet& other) const;
   std::size_t count_shared(const RankSet& other) const;
+  bool operator==(const RankSet& other) const { return words_ == other.words_; }
   bool empty() const { return !intersects(*this); }
   void clear();
   std::vector<Rank> list_ranks() const;

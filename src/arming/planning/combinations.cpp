@@ -101,6 +101,7 @@ class CombinationSearch {
     std::vector<ContingencySet> pairs = list_dependent_pairs();
     mark_phase_end("pair_filter");
     secure_pairs(pairs);
+    add_pending_amendments();
     mark_phase_end("pair_programs");
     run_concurrently(thread_count_, {[&] { sort_pairs(pairs); },
                                      [&] {
@@ -113,16 +114,14 @@ class CombinationSearch {
     reduce_pair_terms(proof);
     mark_phase_end("pair_excess");
     if (options_.next_plan != nullptr) {
-      store_pairs(*options_.next_plan);
+      store_insecure_pairs(*options_.next_plan);
     }
-    mark_phase_end("pair_plan");
-    amendments_.clear();
-    const bool has_triples = search_triples(pairs);
-    if (!has_triples && options_.amends_coupled_triples) {
-      amend_coupled_triples(pairs);
-    } else if (!has_triples) {
-      restore_triples(pairs);
-    }
+    std::vector<Amendment> pair_amendments = std::exchange(amendments_, {});
+    added_count_ = 0;
+    bool has_triples = false;
+    run_concurrently(thread_count_, {[&] { has_triples = secure_triples(pairs); },
+                                     [&] { store_pair_amendments(std::move(pair_amendments)); }});
+    add_pending_amendments();
     mark_phase_end("triples");
     if (options_.next_plan != nullptr) {
       options_.next_plan->defers_triples = !has_triples;
@@ -169,6 +168,19 @@ class CombinationSearch {
                   });
   }
 
+  /// Returns whether it has verified all of them.
+  bool secure_triples(const std::vector<ContingencySet>& pairs) {
+    if (search_triples(pairs)) {
+      return true;
+    }
+    if (options_.amends_coupled_triples) {
+      amend_coupled_triples(pairs);
+    } else {
+      restore_triples(pairs);
+    }
+    return false;
+  }
+
   bool can_optimize() const { return optimization_count_ < get_budget(max_optimization_count); }
 
   void reduce_pair_terms(ExcessProof& proof) {
@@ -193,22 +205,30 @@ class CombinationSearch {
         .pair_units = pair_units_ != nullptr ? pair_units_->get_pairs() : PairUnitSets{}});
   }
 
-  void store_pairs(TablePlan& plan) {
+  void store_pair_amendments(std::vector<Amendment> amendments) const {
+    if (options_.next_plan == nullptr) {
+      return;
+    }
     std::vector<std::pair<ContingencySet, std::size_t>> indices;
-    for (std::size_t index = 0; index < amendments_.size(); ++index) {
-      if (table_.get_amended_load_mw(amendments_[index].contingencies) > 0) {
-        indices.emplace_back(amendments_[index].contingencies, index);
+    for (std::size_t index = 0; index < amendments.size(); ++index) {
+      if (table_.get_amended_load_mw(amendments[index].contingencies) > 0) {
+        indices.emplace_back(amendments[index].contingencies, index);
       }
     }
     sort_unique(indices);
-    plan.pair_amendments.resize(indices.size());
+    std::vector<KeptAmendment>& kept = options_.next_plan->pair_amendments;
+    kept.resize(indices.size());
     run_parallel_chunks(indices.size(), screen_batching.cases_per_task, thread_count_,
                         [&](std::size_t begin, std::size_t size) {
                           for (std::size_t index = begin; index < begin + size; ++index) {
-                            plan.pair_amendments[index] = keep_amendment(
-                                table_.get_order(), amendments_[indices[index].second]);
+                            kept[index] = keep_amendment(
+                                table_.get_order(),
+                                std::exchange(amendments[indices[index].second], {}));
                           }
                         });
+  }
+
+  void store_insecure_pairs(TablePlan& plan) {
     if (pair_units_ != nullptr) {
       plan.pair_units = pair_units_->get_pairs();
     }
@@ -426,6 +446,13 @@ class CombinationSearch {
         is_balance_only);
   }
 
+  /// The check of a set reads no term of another set of its size, so the table takes them in bulk.
+  void add_pending_amendments() {
+    table_.add_amendments(
+        std::span(amendments_).subspan(std::exchange(added_count_, amendments_.size())),
+        thread_count_);
+  }
+
   /// The budgets are checked between batches, so the result does not depend on the threads.
   void process_cases(std::span<const ContingencySet> cases, Batching batching,
                      const ProcessCase& process_case, bool is_balance_only = false) {
@@ -464,7 +491,6 @@ class CombinationSearch {
         insecure_cases.push_back(amendment.contingencies);
         continue;
       }
-      table_.add_amendment(amendment);
       amendment_size_ += amendment.weights.size() + amendment.plan.ranks.size() / feeders_per_term;
       amendments_.push_back(std::move(amendment));
     }
@@ -546,6 +572,8 @@ class CombinationSearch {
   PairUnitPlanner* pair_units_;
   /// Of the pairs, and then of the triples.
   std::vector<Amendment> amendments_;
+  /// How many of them the table has.
+  std::size_t added_count_ = 0;
   /// See VerificationResults.
   std::vector<ContingencySet> postponed_cases_;
   std::vector<ContingencySet> failed_pairs_;

@@ -227,7 +227,11 @@ void add_storm_budget(const DraftTable& table, const ShedLimits& limits, double 
     if (is_quiet && !has_margins) {
       return;
     }
-    const ExcessBound bound(table, present_limits, charges_mw, options.thread_count);
+    if (!proof.has_pairs || safe_surplus_mw != limits.surplus_mw) {
+      proof.bound = std::make_shared<ExcessBound>(table, present_limits, options.thread_count);
+      proof.bound->add_pairs(charges_mw);
+    }
+    const ExcessBound& bound = *proof.bound;
     if (!is_quiet) {
       storm.assured_count = count_assured_events(bound, proof, options.thread_count);
     }

@@ -72,7 +72,7 @@ bool CaseVerifier::verify_case(const ContingencySet& contingencies, Verification
   if (is_secure) {
     is_secure = secure_branches(outage, contingencies, results);
     if (contingencies.size() == ContingencySet::max_size && table_.can_have_terms(contingencies)) {
-      is_secure &= complete_balance(outage, contingencies, results);
+      is_secure &= complete_balance(outage, contingencies, is_secure, results);
     }
   }
   if (!is_secure) {
@@ -179,14 +179,39 @@ void CaseVerifier::restore_triple(const KeptAmendment& kept, VerificationResults
   if (sufficient_mw > 0 &&
       table_.get_order().compute_load_mw(entry_.shed.members) < sufficient_mw) {
     const Outage outage(table_.get_outages(), triple, false);
-    if (outage.splits_grid() || !complete_balance(outage, triple, results)) {
+    if (outage.splits_grid() || !complete_balance(outage, triple, false, results)) {
       results.insecure_cases.push_back(triple);
     }
   }
 }
 
+std::optional<Loading> CaseVerifier::find_overload_with_feeders(const Outage& outage,
+                                                                std::span<const Rank> ranks) {
+  const ShedOrder& order = table_.get_order();
+  RankSet& members = entry_.shed.members;
+  // The screen needs only the members, so the effect is set aside until the verdict is known.
+  const bool had_effect = std::exchange(has_effect_, false);
+  if (had_effect) {
+    entry_.shed.effect.swap(saved_effect_);
+    entry_.shed.effect.resize(saved_effect_.size());
+  }
+  const std::vector<BusInjection> added = entry_.shed.add_members(order, ranks);
+  const std::optional<Loading> overload = find_overload(outage);
+  if (overload) {
+    std::ranges::for_each(ranks, [&](Rank rank) { members.erase(rank); });
+  }
+  has_effect_ = had_effect;
+  if (had_effect) {
+    entry_.shed.effect.swap(saved_effect_);
+    if (!overload) {
+      table_.get_outages().get_sensitivities().add_recurring_effect(added, entry_.shed.effect);
+    }
+  }
+  return overload;
+}
+
 bool CaseVerifier::complete_balance(const Outage& outage, const ContingencySet& triple,
-                                    VerificationResults& results) {
+                                    bool is_known_secure, VerificationResults& results) {
   const double min_load_mw = table_.compute_min_load_mw(triple);
   if (min_load_mw == 0) {
     return true;
@@ -215,38 +240,28 @@ bool CaseVerifier::complete_balance(const Outage& outage, const ContingencySet& 
   };
   // The branches that have rejected feeders, each with the MW between its target and its limit.
   std::vector<std::pair<Outage::Sensitivity, double>> blocking_branches;
-  const auto try_add_feeders = [&](std::span<const Rank> ranks) {
-    Shed shed = entry_.shed;
-    table_.get_outages().get_sensitivities().add_recurring_effect(shed.add_members(order, ranks),
-                                                                  shed.effect);
-    if (const std::optional<Loading> overload = search_.find_overload(outage, shed)) {
-      const MonitoredBranch& monitored = table_.get_outages().get_monitored(*overload);
-      if (ranks.size() == 1) {
-        blocking_branches.emplace_back(outage.make_sensitivity(*overload),
-                                       (1 - monitored.target) * monitored.limit_mw);
-      }
-      return false;
-    }
-    entry_.shed = std::move(shed);
-    return true;
-  };
-  // Most feeders fail on such a branch, which takes no power flow to find.
   const auto try_add_feeder = [&](Rank rank) {
     const RankedFeeder& feeder = order.feeders[rank];
-    return std::ranges::none_of(
-               blocking_branches,
-               [&](const auto& branch) {
-                 const auto& [sensitivity, gap_mw] = branch;
-                 const double rise_mw = -sensitivity.get_relief(feeder.bus) * feeder.load_mw;
-                 return rise_mw > 0 &&
-                        sensitivity.get_excess_mw(entry_.shed.effect) + rise_mw > gap_mw;
-               }) &&
-           try_add_feeders({&rank, 1});
+    // Most feeders fail on such a branch, which takes no power flow to find.
+    if (std::ranges::any_of(blocking_branches, [&](const auto& branch) {
+          const auto& [sensitivity, gap_mw] = branch;
+          const double rise_mw = -sensitivity.get_relief(feeder.bus) * feeder.load_mw;
+          return rise_mw > 0 && sensitivity.get_excess_mw(get_shed().effect) + rise_mw > gap_mw;
+        })) {
+      return false;
+    }
+    const std::optional<Loading> overload = find_overload_with_feeders(outage, {&rank, 1});
+    if (overload) {
+      const MonitoredBranch& monitored = table_.get_outages().get_monitored(*overload);
+      blocking_branches.emplace_back(outage.make_sensitivity(*overload),
+                                     (1 - monitored.target) * monitored.limit_mw);
+    }
+    return !overload;
   };
   // The frequency comes before an overload, so these are shed unless harmless ones are found.
   Amendment amendment = select_feeders([](Rank) { return true; });
-  bool is_secure = !search_.find_overload(outage, get_shed());
-  if (is_secure && !try_add_feeders(amendment.plan.ranks)) {
+  bool is_secure = is_known_secure || !find_overload(outage);
+  if (is_secure && find_overload_with_feeders(outage, amendment.plan.ranks)) {
     is_secure = false;
     if (remedies_.can_optimize && !remedies_.overdue_token.stop_requested()) {
       ++results.optimization_count;

@@ -82,9 +82,12 @@ class CaseVerifier {
   bool secure_branches(const Outage& real_outage, const ContingencySet& contingencies,
                        VerificationResults& results);
   /// Adds the next feeders of the balance list until entry_ has DraftTable::compute_min_load_mw.
-  /// Returns whether it does.
-  bool complete_balance(const Outage& outage, const ContingencySet& triple,
+  /// Returns whether it does. is_known_secure is for the flows of entry_ before that.
+  bool complete_balance(const Outage& outage, const ContingencySet& triple, bool is_known_secure,
                         VerificationResults& results);
+  /// Adds the ranks, which are not members, to entry_, unless it then has the returned overload.
+  std::optional<Loading> find_overload_with_feeders(const Outage& outage,
+                                                    std::span<const Rank> ranks);
   /// Amends entry_ if it leaves an overload, and returns whether none is left.
   bool amend_entry(const Outage& outage, const ContingencySet& contingencies,
                    bool keeps_partial_relief, VerificationResults& results);
@@ -104,6 +107,7 @@ class CaseVerifier {
   CaseEntry entry_;
   /// Whether the effect of entry_ is that of its members. Most cases need only the screen.
   bool has_effect_ = false;
+  FlowVector saved_effect_;
   /// Set within verify_without_program.
   bool defers_programs_ = false;
   bool needs_program_ = false;

@@ -44,6 +44,7 @@ double compute_remaining_mw(const RunRecords& run, const Table& table, const Com
 double find_remaining_mw(const Audit& audit, const Command& relief) {
   const RunRecords& run = audit.run;
   double remaining_mw = -relief.load_mw;
+  std::set<const Table*> used_tables;
   for (const ExpectedShed& shed : audit.sheds) {
     const Loss& loss = *shed.loss;
     if (loss.time > relief.time || loss.returned_at < relief.time - compute_relief_delay(run)) {
@@ -54,7 +55,7 @@ double find_remaining_mw(const Audit& audit, const Command& relief) {
           shed.table != nullptr && loss.history != nullptr
               ? &table == shed.table
               : table.snapshot.from <= loss.time && loss.time <= table.snapshot.to + run.table_life;
-      if (is_in_use) {
+      if (is_in_use && used_tables.insert(&table).second) {
         remaining_mw = std::max(remaining_mw, compute_remaining_mw(run, table, relief));
       }
     }

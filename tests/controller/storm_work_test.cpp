@@ -1,5 +1,6 @@
 // The evaluations of the entry rule that a storm costs a controller.
 
+#include "controller/state/details_cache.hpp"
 #include "controller/state/prefix_entry.hpp"
 #include "scheme/table/entry_cache.hpp"
 #include "tests/controller/controller_cluster.hpp"
@@ -45,6 +46,23 @@ TEST_F(StormWork, IsLinearInTheEventsThroughAnOutageAndTheirCommit) {
   // An extent, an entry and the withheld feeders for each prefix.
   EXPECT_THAT(get_evaluation_count(),
               testing::AllOf(testing::Ge(events.size()), testing::Le(3 * events.size())));
+}
+
+TEST_F(StormWork, OldVersionThatEachTickReadsIsDecodedOnce) {
+  run_until_armed();
+  const StoredTable old = *get_history().find_active_table(get_now());
+  DetailsCache cache;
+  const auto details = cache.get_details(old);
+  DecodedTableCache tables;
+  const auto table = tables.get_table(old);
+  StoredTable newer = old;
+  for (int count = 0; count < 30; ++count) {
+    newer.image.id = {newer.image.id.snapshot_time + 1s, newer.image.id.version + 1};
+    cache.get_details(newer);
+    ASSERT_EQ(cache.get_details(old), details) << count;
+    tables.get_table(newer);
+    ASSERT_EQ(tables.get_table(old), table) << count;
+  }
 }
 
 TEST_F(StormWork, CachedEntriesEqualThoseOfACopyOfTheTable) {

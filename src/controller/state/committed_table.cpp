@@ -99,10 +99,12 @@ std::string format_digest(const Digest& digest) {
 }
 
 std::shared_ptr<const ComputedTable> DecodedTableCache::get_table(const StoredTable& stored) {
-  for (const auto& [id, table] : tables_) {
-    if (id == stored.image.id) {
-      return table;
-    }
+  // The table of a storm stays in use while newer ones arrive, and has that storm's entries.
+  if (const auto cached =
+          std::ranges::find(tables_, stored.image.id, [](const auto& item) { return item.first; });
+      cached != tables_.end()) {
+    std::rotate(cached, cached + 1, tables_.end());
+    return tables_.back().second;
   }
   if (tables_.size() == max_cached_table_count) {
     tables_.pop_front();

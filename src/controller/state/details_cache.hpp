@@ -1,31 +1,41 @@
 #pragma once
 
-#include <map>
+#include <algorithm>
+#include <vector>
 
 #include "controller/state/committed_table.hpp"
 
 namespace ras {
 
-/// The decoded details of the latest versions, which the controller reads on every tick.
+/// The decoded details of the versions that were read last. The controller reads some on every
+/// tick, and after a storm those include old ones.
 class DetailsCache {
  public:
   std::shared_ptr<const TableDetails> get_details(const StoredTable& table) {
-    auto& cached = details_[table.image.id];
-    if (!cached) {
-      cached = std::make_shared<const TableDetails>(decode_stored_details(table));
+    const auto cached = std::ranges::find(items_, table.image.id, &Item::id);
+    if (cached != items_.end()) {
+      std::rotate(cached, cached + 1, items_.end());
+    } else {
+      items_.push_back(
+          {table.image.id, std::make_shared<const TableDetails>(decode_stored_details(table))});
     }
-    auto details = cached;
-    if (details_.size() > max_count) {
-      details_.erase(details_.begin());
+    if (items_.size() > max_count) {
+      items_.erase(items_.begin());
     }
-    return details;
+    return items_.back().details;
   }
 
  private:
-  /// The versions within timing::table_life, and the next one.
-  static constexpr std::size_t max_count = 6;
+  struct Item {
+    TableId id;
+    std::shared_ptr<const TableDetails> details;
+  };
 
-  std::map<TableId, std::shared_ptr<const TableDetails>> details_;
+  /// The versions within timing::table_life if each second has one, and the next one.
+  static constexpr std::size_t max_count = 12;
+
+  /// The least recently read is first.
+  std::vector<Item> items_;
 };
 
 }  // namespace ras

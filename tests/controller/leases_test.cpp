@@ -29,7 +29,7 @@ class Leases : public ControllerCluster {
         if (node.controller &&
             node.controller->get_state().get_history().get_newest_version() > newest.version) {
           const TablePointer table = node.controller->get_state().get_history().find_newest_table();
-          newest = table->image.id;
+          previous = std::exchange(newest, table->image.id);
           activation_time = table->image.header.activation_time;
           committed_at = get_now();
           for (const auto& [index, held] : held_leases) {
@@ -44,6 +44,9 @@ class Leases : public ControllerCluster {
         held = deaf_detectors.contains(index) ? held : lease;
         if (!silent_detectors.contains(index)) {
           Heartbeat heartbeat{get_now(), {}, newest, committed_at + rollout_time};
+          if (lagging_detectors.contains(index)) {
+            heartbeat = {get_now(), {}, previous, committed_at};
+          }
           heartbeat.acknowledged_lease = held.id;
           send_to_controllers({Role::detector, index}, heartbeat);
         }
@@ -63,9 +66,12 @@ class Leases : public ControllerCluster {
 
   std::set<std::uint32_t> deaf_detectors;
   std::set<std::uint32_t> silent_detectors;
+  /// Each gets a table only when its successor is committed.
+  std::set<std::uint32_t> lagging_detectors;
   std::map<std::uint32_t, Lease> held_leases;
   Lease lease;
   TableId newest;
+  TableId previous;
   TimePoint activation_time{};
   TimePoint committed_at{};
   /// From the commit until the time of receipt that the detectors state.
@@ -76,6 +82,15 @@ TEST_F(Leases, PreviousVersionIsRetiredAtTheActivation) {
   ASSERT_THAT(lease.versions, SizeIs(2));
   EXPECT_EQ(lease.versions.front().retired_at, activation_time);
   EXPECT_EQ(lease.valid_until, activation_time + timing::table_period);
+}
+
+TEST_F(Leases, DetectorThatLagsByOneTableKeepsOnlyThatVersionListed) {
+  lagging_detectors = {3};
+  run_detectors_for(2 * timing::table_life);
+  ASSERT_THAT(lease.versions, SizeIs(3));
+  // The other detectors can lack the second version, so the first lasts until the third is active.
+  EXPECT_EQ(lease.versions[0].retired_at, activation_time);
+  EXPECT_GT(lease.versions[1].retired_at, activation_time + timing::table_period);
 }
 
 TEST_F(Leases, SilentSiteKeepsEveryLiveVersionListedAndIsExcluded) {

@@ -21,25 +21,31 @@ std::vector<const TableImage*> RetirementTracker::list_live_tables(TimePoint tim
   return tables;
 }
 
-std::optional<TimePoint> RetirementTracker::find_unanimous_time(const TableId& newest,
+std::optional<TimePoint> RetirementTracker::find_unanimous_time(const TableId& id,
                                                                 TimePoint now) const {
-  bool is_any_passed_over = false;
-  for (const NodeHealth& detector : field_monitor_.get_health().detectors) {
-    // One that holds a later table can lack this one.
-    if (!detector.is_retired && detector.heartbeat.newest_table > newest) {
-      return std::nullopt;
-    }
-    is_any_passed_over |= !detector.is_retired && detector.heartbeat.newest_table < newest;
-  }
-  const std::optional<TimePoint> settled_at = field_monitor_.find_settlement_time(newest, now);
-  const TimePoint unlisted_expiry = field_monitor_.get_unlisted_expiry(newest);
+  const std::optional<TimePoint> settled_at = field_monitor_.find_settlement_time(id, now);
+  const TimePoint unlisted_expiry = field_monitor_.get_unlisted_expiry(id);
   if (!settled_at || now < unlisted_expiry) {
     return std::nullopt;
   }
   TimePoint time = std::max(*settled_at, unlisted_expiry);
+  bool is_any_passed_over = false;
+  for (const NodeHealth& detector : field_monitor_.get_health().detectors) {
+    const TableId& held = detector.heartbeat.newest_table;
+    is_any_passed_over |= !detector.is_retired && held < id;
+    // One that holds a later table can lack this one, and names an earlier one until that is
+    // active.
+    if (!detector.is_retired && held > id) {
+      const TablePointer later = context_.get_history().find_table(held);
+      if (!later) {
+        return std::nullopt;
+      }
+      time = std::max(time, later->image.header.activation_time);
+    }
+  }
   // A detector that a table lists as unheard names it until its successor is due.
   for (const TableImage* const table : list_live_tables(now)) {
-    if (is_any_passed_over && table->id < newest) {
+    if (is_any_passed_over && table->id < id) {
       time = std::max(time, get_successor_time(table->id, table->header));
     }
   }
@@ -60,11 +66,15 @@ void RetirementTracker::advance(TimePoint now) {
       unknown_table_ = held;
     }
   }
-  const TablePointer newest = history.find_newest_table();
-  if (newest && is_within_life(newest->image.id, now) &&
-      !unanimous_since_.contains(newest->image.id)) {
-    if (const auto time = find_unanimous_time(newest->image.id, now)) {
-      unanimous_since_.emplace(newest->image.id, *time);
+  // The newest table that all hold retires every earlier one.
+  for (const TableImage* const table : list_live_tables(now)) {
+    if (unanimous_since_.contains(table->id)) {
+      break;
+    }
+    if (const auto time =
+            is_within_life(table->id, now) ? find_unanimous_time(table->id, now) : std::nullopt) {
+      unanimous_since_.emplace(table->id, *time);
+      break;
     }
   }
 }

@@ -21,8 +21,8 @@ class RetirementTracker {
   std::vector<const TableImage*> list_live_tables(TimePoint time) const;
 
  private:
-  /// From when no detector names a version before newest, once newest is active.
-  std::optional<TimePoint> find_unanimous_time(const TableId& newest, TimePoint now) const;
+  /// From when no detector names a version before id, once that table is active.
+  std::optional<TimePoint> find_unanimous_time(const TableId& id, TimePoint now) const;
 
   Context context_;
   const FieldMonitor& field_monitor_;

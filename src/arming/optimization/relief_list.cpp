@@ -56,44 +56,61 @@ const DraftConstraint* ReliefLists::find_list(const ReliefListKey& key) {
     return nullptr;
   }
   Shard& shard = shards_[key.dominant];
-  std::unique_lock lock(shard.mutex);
-  Slot& slot = shard.slots[key];
-  lock.unlock();
-  std::call_once(slot.build_flag, [&] {
-    slot.list = build_list(key, {*row, key.is_forward ? 1.0F : -1.0F});
-    apply_previous_thresholds(slot.list);
-    slot.thresholds.reserve(slot.list.ranks.size());
-    for (std::size_t index = 0; index < slot.list.ranks.size(); ++index) {
-      slot.thresholds.emplace_back(order_.feeders[slot.list.ranks[index]].feeder,
-                                   slot.list.thresholds[index]);
-    }
-    std::ranges::sort(slot.thresholds);
+  const auto known = shard.known_slots.find(key);
+  const auto add_slot = [&]() -> Slot& {
+    const std::scoped_lock lock(shard.mutex);
+    return shard.new_slots[key];
+  };
+  const Slot& slot = known != shard.known_slots.end() ? known->second : add_slot();
+  return &slot.list.get_or_compute([&] {
+    DraftConstraint list = build_list(key, {*row, key.is_forward ? 1.0F : -1.0F});
+    slot.thresholds = apply_previous_thresholds(slot.previous_thresholds, list);
+    return list;
   });
-  return &slot.list;
 }
 
-void ReliefLists::apply_previous_thresholds(DraftConstraint& list) const {
-  if (previous_ == nullptr || !previous_->contains(list.key)) {
-    return;
-  }
-  const auto& previous = previous_->at(list.key);
-  for (std::size_t index = 1; index < list.ranks.size(); ++index) {
-    const FeederId feeder = order_.feeders[list.ranks[index]].feeder;
-    const auto found = std::ranges::lower_bound(previous, std::pair(feeder, 0U));
-    std::uint32_t& threshold = list.thresholds[index];
-    if (found != previous.end() && found->first == feeder &&
-        std::abs(double(found->second) - threshold) <= 1 + threshold_tolerance * threshold) {
-      threshold = found->second;
+void ReliefLists::set_previous_thresholds(const ListThresholds& thresholds) {
+  for (const auto& [key, previous] : thresholds) {
+    if (key.dominant < shards_.size()) {
+      shards_[key.dominant].known_slots[key].previous_thresholds = previous;
     }
-    threshold = std::max(threshold, list.thresholds[index - 1]);
   }
+}
+
+std::vector<FeederThreshold> ReliefLists::apply_previous_thresholds(
+    std::span<const FeederThreshold> previous, DraftConstraint& list) const {
+  std::vector<FeederThreshold> thresholds;
+  thresholds.reserve(list.ranks.size());
+  // The order has hardly changed, so a feeder mostly follows the one that was found last.
+  auto next = previous.begin();
+  for (std::size_t index = 0; index < list.ranks.size(); ++index) {
+    const FeederId feeder = order_.feeders[list.ranks[index]].feeder;
+    const auto found = next != previous.end() && next->feeder == feeder
+                           ? next
+                           : std::ranges::find(previous, feeder, &FeederThreshold::feeder);
+    std::uint32_t& threshold = list.thresholds[index];
+    if (found != previous.end()) {
+      next = found + 1;
+      const double change = std::abs(double(found->threshold) - threshold);
+      if (index > 0 && change <= 1 + threshold_tolerance * threshold) {
+        threshold = found->threshold;
+      }
+    }
+    threshold = std::max(threshold, index > 0 ? list.thresholds[index - 1] : 0);
+    thresholds.push_back({feeder, threshold});
+  }
+  return thresholds;
 }
 
 ListThresholds ReliefLists::take_thresholds() {
   ListThresholds thresholds;
   for (Shard& shard : shards_) {
-    for (auto& [key, slot] : shard.slots) {
-      thresholds[key] = std::move(slot.thresholds);
+    for (auto* const slots : {&shard.known_slots, &shard.new_slots}) {
+      for (auto& [key, slot] : *slots) {
+        if (!slot.thresholds.empty()) {
+          thresholds[key] = std::move(slot.thresholds);
+        }
+      }
     }
   }
   return thresholds;
@@ -108,21 +125,23 @@ DraftConstraint ReliefLists::build_list(const ReliefListKey& key, const Loading&
       scores.emplace_back(relief / (group.cost + nesting_weight * group.position), &group);
     }
   }
-  std::ranges::sort(scores, std::greater{});
+  // A list mostly ends long before the last group.
+  std::ranges::make_heap(scores);
 
   const MonitoredBranch& monitored = outages_.get_monitored(loading);
   DraftConstraint list{.branches = {monitored.branch}, .key = key};
   double relief_fraction = 0;
-  for (const auto& [score, group] : scores) {
-    if (relief_fraction > max_relief_fraction || list.ranks.size() >= max_list_size) {
-      break;
-    }
+  while (!scores.empty() && relief_fraction <= max_relief_fraction &&
+         list.ranks.size() < max_list_size) {
+    const BusGroup* const group = scores.front().second;
+    std::ranges::pop_heap(scores);
+    scores.pop_back();
+    const double relief = sensitivity.get_relief(group->bus);
     for (const Rank rank : group->ranks) {
       if (!singles_[dominant].shed.members.contains(rank)) {
         list.ranks.push_back(rank);
         list.thresholds.push_back(static_cast<std::uint32_t>(relief_fraction / unit_fraction));
-        relief_fraction +=
-            sensitivity.get_relief(group->bus) * order_.feeders[rank].load_mw / monitored.limit_mw;
+        relief_fraction += relief * order_.feeders[rank].load_mw / monitored.limit_mw;
       }
     }
   }

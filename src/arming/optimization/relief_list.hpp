@@ -53,29 +53,33 @@ class ReliefLists {
 
   /// A list then has these thresholds where they are close to its own. It must precede the first
   /// find_list, and thresholds must outlive this.
-  void set_previous_thresholds(const ListThresholds& thresholds) { previous_ = &thresholds; }
+  void set_previous_thresholds(const ListThresholds& thresholds);
   /// Those of the lists that have been built. No other thread may use this object meanwhile.
   ListThresholds take_thresholds();
 
  private:
   struct Slot {
-    std::once_flag build_flag;
-    DraftConstraint list;
-    ListThresholds::mapped_type thresholds;
+    std::span<const FeederThreshold> previous_thresholds;
+    LazyValue<DraftConstraint> list;
+    /// Written together with list.
+    mutable std::vector<FeederThreshold> thresholds;
   };
 
   struct Shard {
+    /// Those of the previous table, which are most. No thread adds one, so they take no lock.
+    std::map<ReliefListKey, Slot> known_slots;
     std::mutex mutex;
-    std::map<ReliefListKey, Slot> slots;
+    std::map<ReliefListKey, Slot> new_slots;
   };
 
   DraftConstraint build_list(const ReliefListKey& key, const Loading& loading) const;
-  void apply_previous_thresholds(DraftConstraint& list) const;
+  /// Returns the resulting thresholds.
+  std::vector<FeederThreshold> apply_previous_thresholds(std::span<const FeederThreshold> previous,
+                                                         DraftConstraint& list) const;
 
   const OutageModel& outages_;
   const ShedOrder& order_;
   const std::vector<SingleEntry>& singles_;
-  const ListThresholds* previous_ = nullptr;
   /// By dominant contingency.
   std::vector<Shard> shards_;
 };

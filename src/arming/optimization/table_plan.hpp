@@ -55,8 +55,13 @@ struct ReliefListKey {
   auto operator<=>(const ReliefListKey&) const = default;
 };
 
-/// For each relief list, its feeders in ascending order, with their thresholds.
-using ListThresholds = std::map<ReliefListKey, std::vector<std::pair<FeederId, std::uint32_t>>>;
+struct FeederThreshold {
+  FeederId feeder = 0;
+  std::uint32_t threshold = 0;
+};
+
+/// For each relief list, in its order.
+using ListThresholds = std::map<ReliefListKey, std::vector<FeederThreshold>>;
 
 struct KeptLevel {
   ReliefListKey list;

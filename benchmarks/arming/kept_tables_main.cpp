@@ -160,7 +160,8 @@ class KeptTablesRun {
  private:
   ElapsedTime record_time(std::string_view name, const auto& function) {
     const ElapsedTime time = times_[name].measure_time(function, arguments_.verbosity > 1);
-    if (arguments_.verbosity > 0 && name != "snapshot" && name != "import_probe") {
+    if (arguments_.verbosity > 0 && name != "snapshot" && name != "deallocation" &&
+        name != "import_probe") {
       fmt::print("{} {:.0f} ms, CPU {:.0f} ms\n", name, time.wall_ms, time.cpu_ms);
     }
     return time;
@@ -218,6 +219,7 @@ class KeptTablesRun {
       result =
           calculator.make_leader_table(inputs, {id, header, newest}).run(arguments_.thread_count);
     });
+    record_time("deallocation", [&] { result.working_memory.clear(); });
     return result;
   }
 

@@ -24,15 +24,15 @@ constexpr double threshold_tolerance = 0.03;
 
 std::size_t DraftConstraint::compute_max_depth() const {
   std::uint64_t max_level = 0;
-  std::vector<std::uint64_t> pair_weights;
+  // The three largest weights of pairs, in ascending order.
+  std::array<std::uint64_t, 3> largest{};
   for (const auto& [term, level] : terms) {
     max_level = std::max(max_level, level);
-    if (term.contingencies.size() == 2) {
-      pair_weights.push_back(term.weight);
+    if (term.contingencies.size() == 2 && term.weight > largest[0]) {
+      largest[0] = term.weight;
+      std::ranges::sort(largest);
     }
   }
-  std::array<std::uint64_t, 3> largest{};
-  std::ranges::partial_sort_copy(pair_weights, largest, std::greater{});
   return get_depth(std::max(max_level, std::reduce(largest.begin(), largest.end())));
 }
 

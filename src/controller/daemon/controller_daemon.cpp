@@ -264,6 +264,7 @@ void ControllerDaemon::start_computation(Computation computation) {
   const bool is_queued =
       workers_.at(kind)->try_submit([this, job = std::move(computation)]() mutable {
         ComputationResult result = run_computation(job);
+        const auto working_memory = std::move(result.working_memory);
         // The inputs return too, so that the thread that allocated them frees them.
         mailbox_.post([this, result = std::move(result), inputs = std::move(job)]() mutable {
           controller_.handle_computation_result(std::move(result), read_monotonic_clock());

@@ -164,7 +164,6 @@ Computation TableCalculator::make_leader_table(const TableInputs& inputs, Propos
                                               stored = encode_computed_table(
                                                   computed, base_header.format_level, thread_count);
                                             },
-                                            [&] { working_memory.reset(); },
                                             [&] {
                                               complete_header(model, *snapshot, settings->settings,
                                                               credited, computed, header);
@@ -175,9 +174,12 @@ Computation TableCalculator::make_leader_table(const TableInputs& inputs, Propos
               stored.image.delta = make_table_delta(previous->image, stored.image, thread_count);
             }
             mark_phase_end("delta");
-            return ComputationResult{.command = CommitTable{std::move(stored)},
-                                     .details = std::move(computed.details),
-                                     .table_plan = next_plan};
+            return ComputationResult{
+                .command = CommitTable{std::move(stored)},
+                .details = std::move(computed.details),
+                .table_plan = next_plan,
+                .working_memory = {std::move(working_memory),
+                                   std::make_shared<ArmingTable>(std::move(computed.table))}};
           }};
 }
 

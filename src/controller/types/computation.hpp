@@ -62,6 +62,8 @@ struct ComputationResult {
   std::shared_ptr<const TablePlan> table_plan;
   std::shared_ptr<const TriplePlan> triple_plan;
   std::shared_ptr<const UnitCandidates> unit_candidates;
+  /// Takes milliseconds to free, so the worker does that once it has delivered the rest.
+  std::vector<std::shared_ptr<const void>> working_memory;
   /// Why the computation has failed. Only kind is then set besides.
   std::optional<std::string> error;
 };

@@ -6,13 +6,8 @@ namespace ras {
 namespace {
 
 constexpr Eigen::Index rows_per_block = BlockNorms::block_size;
-/// The norms are padded with 0 to a multiple of this.
+/// One pass tests this many norms.
 constexpr Eigen::Index blocks_per_group = 32;
-constexpr auto block_bits = [] {
-  std::array<std::uint32_t, blocks_per_group> bits{};
-  std::ranges::generate(bits, [index = 0]() mutable { return 1U << index++; });
-  return bits;
-}();
 /// As fractions of a limit. The screen leaves a closer case to the power flow, which rounds
 /// differently.
 constexpr float screen_tolerance = 1e-5F;
@@ -21,7 +16,50 @@ constexpr float min_spare_capacity = 1e-2F;
 constexpr std::size_t max_bus_count = 200;
 constexpr std::size_t max_pass_count = 30;
 
+// The compiler keeps sums of these types in registers, whereas it stores those of an array.
+constexpr Eigen::Index lane_count = 8;
+using Lanes = float __attribute__((vector_size(lane_count * sizeof(float))));
+using UnalignedLanes __attribute__((aligned(alignof(float)), may_alias)) = Lanes;
+using LaneBits = std::uint32_t __attribute__((vector_size(sizeof(Lanes))));
+
+const UnalignedLanes& view_lanes(const float* values, Eigen::Index index) {
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-reinterpret-cast): the type may alias.
+  return reinterpret_cast<const UnalignedLanes*>(values)[index];
+}
+
+/// Bit i is set unless element i of the values is at most max_value. It is set for a NaN.
+template <std::size_t Size>
+std::uint32_t find_excess_bits(const std::array<Lanes, Size>& values, float max_value) {
+  LaneBits lane_bits = {1, 2, 4, 8, 16, 32, 64, 128};
+  LaneBits bits{};
+#pragma GCC unroll 4
+  for (const Lanes& lanes : values) {
+    bits |= lanes <= max_value ? 0 : lane_bits;
+    lane_bits <<= lane_count;
+  }
+  bits |= __builtin_shufflevector(bits, bits, 4, 5, 6, 7, 0, 1, 2, 3);
+  bits |= __builtin_shufflevector(bits, bits, 2, 3, 0, 1, 6, 7, 4, 5);
+  return bits[0] | bits[1];
+}
+
+Eigen::Index round_up_to_groups(Eigen::Index count) {
+  return (count + blocks_per_group - 1) / blocks_per_group * blocks_per_group;
+}
+
 }  // namespace
+
+Eigen::ArrayXf BlockNorms::arrange_norms(const auto& compute_norm) const {
+  Eigen::ArrayXf norms =
+      Eigen::ArrayXf::Zero(group_offset_ + round_up_to_groups(group_offset_ / blocks_per_group));
+  for (Eigen::Index block = 0; block < block_count_; ++block) {
+    norms[block] = compute_norm(get_first_row(block));
+  }
+  for (Eigen::Index group = 0; group < group_offset_ / blocks_per_group; ++group) {
+    norms[group_offset_ + group] =
+        norms.segment<blocks_per_group>(group * blocks_per_group).maxCoeff();
+  }
+  return norms;
+}
 
 BlockNorms::BlockNorms(const DraftTable& table)
     : table_(table),
@@ -40,25 +78,19 @@ BlockNorms::BlockNorms(const DraftTable& table)
   const Eigen::ArrayXf spares =
       1 - min_spare_capacity / 10 - outages.get_base_flows().array().abs() - max_margins_;
   scales_ = spares.max(min_spare_capacity).inverse();
-  block_count_ = count / rows_per_block;
-  tight_blocks_.setZero((block_count_ + blocks_per_group - 1) / blocks_per_group *
-                        blocks_per_group);
-  for (Eigen::Index block = 0; block < block_count_; ++block) {
-    tight_blocks_[block] =
-        spares.segment<rows_per_block>(block * rows_per_block).minCoeff() < min_spare_capacity ? 1
-                                                                                               : 0;
-  }
+  block_count_ = count < rows_per_block ? 0 : (count + rows_per_block - 1) / rows_per_block;
+  group_offset_ = round_up_to_groups(block_count_);
+  tight_blocks_ = arrange_norms([&](Eigen::Index row) {
+    return spares.segment<rows_per_block>(row).minCoeff() < min_spare_capacity ? 1.0F : 0.0F;
+  });
 }
 
 BlockNorms::Operand BlockNorms::make_operand(const float* values, const CachedNorms& cached) const {
-  const Eigen::ArrayXf& norms = cached.get_or_compute([&]() -> Eigen::ArrayXf {
-    using Blocks = Eigen::Array<float, rows_per_block, Eigen::Dynamic>;
-    Eigen::ArrayXf padded = Eigen::ArrayXf::Zero(tight_blocks_.size());
-    padded.head(block_count_) = (Blocks::Map(values, rows_per_block, get_block_count()).abs() *
-                                 Blocks::Map(scales_.data(), rows_per_block, get_block_count()))
-                                    .colwise()
-                                    .maxCoeff();
-    return padded;
+  const Eigen::ArrayXf& norms = cached.get_or_compute([&] {
+    using Block = Eigen::Array<float, rows_per_block, 1>;
+    return arrange_norms([&](Eigen::Index row) {
+      return (Block::Map(values + row).abs() * scales_.segment<rows_per_block>(row)).maxCoeff();
+    });
   });
   return {values, norms.data()};
 }
@@ -148,27 +180,32 @@ void BlockScreen::list_open_blocks() {
   open_blocks_.clear();
   run_vectorized([&, operands = std::span<const WeightedOperand>(operands_),
                   tight_blocks = norms_.get_tight_blocks().data(),
-                  count = norms_.get_tight_blocks().size()] {
-    for (Eigen::Index begin = 0; begin < count; begin += blocks_per_group) {
-      std::array<float, blocks_per_group> group{};
-      float* const bounds = group.data();
+                  count = norms_.get_tight_blocks().size(), offset = norms_.get_group_offset()] {
+    const auto find_open_bits = [&](Eigen::Index begin) {
+      std::array<Lanes, blocks_per_group / lane_count> bounds;
+#pragma GCC unroll 4
+      for (Eigen::Index part = 0; part < std::ssize(bounds); ++part) {
+        bounds[part] = view_lanes(tight_blocks + begin, part);
+      }
       for (const WeightedOperand& item : operands) {
         const float weight = std::abs(item.flow_weight) + item.margin_weight;
-        const float* const norms = item.operand.norms + begin;
-#pragma omp simd
-        for (Eigen::Index block = 0; block < blocks_per_group; ++block) {
-          bounds[block] += weight * norms[block];
+#pragma GCC unroll 4
+        for (Eigen::Index part = 0; part < std::ssize(bounds); ++part) {
+          bounds[part] += weight * view_lanes(item.operand.norms + begin, part);
         }
       }
-      std::uint32_t open_bits = 0;
-#pragma omp simd reduction(| : open_bits)
-      for (Eigen::Index block = 0; block < blocks_per_group; ++block) {
-        open_bits |= bounds[block] + tight_blocks[begin + block] < 1 ? 0 : block_bits[block];
-      }
-      for (; open_bits != 0; open_bits &= open_bits - 1) {
-        if (const Eigen::Index block = begin + std::countr_zero(open_bits);
-            block < norms_.get_block_count()) {
-          open_blocks_.push_back(block);
+      return find_excess_bits(bounds, 1 - screen_tolerance);
+    };
+    for (Eigen::Index begin = offset; begin < count; begin += blocks_per_group) {
+      for (std::uint32_t groups = find_open_bits(begin); groups != 0; groups &= groups - 1) {
+        const Eigen::Index first = (begin - offset + std::countr_zero(groups)) * blocks_per_group;
+        // A weight that is not finite opens the padding too.
+        for (std::uint32_t blocks = first < offset ? find_open_bits(first) : 0; blocks != 0;
+             blocks &= blocks - 1) {
+          if (const Eigen::Index block = first + std::countr_zero(blocks);
+              block < norms_.get_block_count()) {
+            open_blocks_.push_back(block);
+          }
         }
       }
     }
@@ -177,46 +214,49 @@ void BlockScreen::list_open_blocks() {
 
 void BlockScreen::list_suspect_rows() {
   suspect_rows_.clear();
-  const FlowVector& base_flows = table_.get_outages().get_base_flows();
-  run_vectorized([&, operands = std::span<const WeightedOperand>(operands_),
-                  base = base_flows.data(), max_margins = norms_.get_max_margins().data()] {
-    const auto evaluate_rows = [&](Eigen::Index begin, auto size) {
-      std::array<float, rows_per_block> flow_block{};
-      std::array<float, rows_per_block> margin_block{};
-      float* const flows = flow_block.data();
-      float* const margins = margin_block.data();
-      for (const WeightedOperand& item : operands) {
-        const float* const values = item.operand.values + begin;
-#pragma omp simd
-        for (Eigen::Index row = 0; row < size; ++row) {
-          flows[row] += item.flow_weight * values[row];
-          margins[row] += item.margin_weight * std::abs(values[row]);
-        }
-      }
-      int suspect_count = 0;
-#pragma omp simd reduction(+ : suspect_count)
-      for (Eigen::Index row = 0; row < size; ++row) {
-        flows[row] += base[begin + row];
-        margins[row] += max_margins[begin + row] + std::abs(flows[row]);
-        suspect_count += margins[row] <= 1 - screen_tolerance ? 0 : 1;
-      }
-      for (Eigen::Index row = 0; suspect_count > 0 && row < size; ++row) {
-        if (!(margins[row] <= 1 - screen_tolerance)) {
-          suspect_rows_.push_back(
-              {static_cast<std::uint32_t>(begin + row), flows[row], margins[row]});
-        }
-      }
-    };
-    for (const Eigen::Index block : open_blocks_) {
-      evaluate_rows(block * rows_per_block, std::integral_constant<Eigen::Index, rows_per_block>{});
+  // Most of these miss the cache, and the branches below would make them wait for each other.
+  for (const Eigen::Index block : open_blocks_) {
+    const Eigen::Index begin = norms_.get_first_row(block);
+    for (const WeightedOperand& item : operands_) {
+      __builtin_prefetch(item.operand.values + begin);
+      __builtin_prefetch(item.operand.values + begin + rows_per_block - 1);
     }
-    evaluate_rows(norms_.get_block_count() * rows_per_block, base_flows.size() % rows_per_block);
+  }
+  run_vectorized([&, operands = std::span<const WeightedOperand>(operands_),
+                  base = table_.get_outages().get_base_flows().data(),
+                  max_margins = norms_.get_max_margins().data()] {
+    for (const Eigen::Index block : open_blocks_) {
+      const Eigen::Index begin = norms_.get_first_row(block);
+      std::array<Lanes, rows_per_block / lane_count> flows{};
+      std::array<Lanes, flows.size()> margins{};
+      for (const WeightedOperand& item : operands) {
+#pragma GCC unroll 2
+        for (Eigen::Index part = 0; part < std::ssize(flows); ++part) {
+          const Lanes values = view_lanes(item.operand.values + begin, part);
+          flows[part] += item.flow_weight * values;
+          margins[part] += item.margin_weight * (values > -values ? values : -values);
+        }
+      }
+#pragma GCC unroll 2
+      for (Eigen::Index part = 0; part < std::ssize(flows); ++part) {
+        const Lanes flow = flows[part] += view_lanes(base + begin, part);
+        margins[part] += view_lanes(max_margins + begin, part) + (flow > -flow ? flow : -flow);
+      }
+      const Eigen::Index overlap = block * rows_per_block - begin;
+      for (std::uint32_t rows = find_excess_bits(margins, 1 - screen_tolerance) >> overlap;
+           rows != 0; rows &= rows - 1) {
+        const Eigen::Index row = overlap + std::countr_zero(rows);
+        suspect_rows_.push_back({static_cast<std::uint32_t>(begin + row),
+                                 flows[row / lane_count][row % lane_count],
+                                 margins[row / lane_count][row % lane_count]});
+      }
+    }
   });
 }
 
 bool BlockScreen::screen_entry(const Outage& outage, const ContingencySet& contingencies,
                                const RankSet& members) {
-  if (!list_shed_operands(contingencies, members)) {
+  if (norms_.get_block_count() == 0 || !list_shed_operands(contingencies, members)) {
     return false;
   }
   add_outage_operands(outage, contingencies);

@@ -4,7 +4,8 @@
 // weighted sum of stored vectors: the effects of the single entries, and the columns of the
 // outages, the units, and the buses at which the entry differs from the sum of its singles. For
 // each block of rows, a vector's norm is its largest share of a row's spare capacity. A block in
-// which the weighted norms add up to less than 1 is secure, and only the others are evaluated.
+// which the weighted norms add up to less than 1 is secure, and only the others are evaluated. The
+// same test on groups of blocks comes first.
 
 #include "arming/optimization/draft_table.hpp"
 
@@ -18,16 +19,21 @@ class BlockNorms {
   struct Operand {
     /// A flow vector.
     const float* values = nullptr;
-    /// By block.
+    /// By block, and from get_group_offset on by group. Both parts are padded with 0.
     const float* norms = nullptr;
   };
 
   /// The table must outlive this, and its single entries must not change.
   explicit BlockNorms(const DraftTable& table);
 
-  /// Only whole blocks count, so the last rows are always evaluated.
+  /// 0 if the rows do not fill one block.
   Eigen::Index get_block_count() const { return block_count_; }
-  /// 1 for a block with a row that has no spare capacity, and otherwise 0. It is padded with 0.
+  /// The last block ends at the last row, so it can overlap the one before.
+  Eigen::Index get_first_row(Eigen::Index block) const {
+    return std::min(block * block_size, max_margins_.size() - block_size);
+  }
+  Eigen::Index get_group_offset() const { return group_offset_; }
+  /// Arranged as norms: 1 where a row has no spare capacity, and otherwise 0.
   const Eigen::ArrayXf& get_tight_blocks() const { return tight_blocks_; }
   /// By monitored row: its margin with no outage, for any shed.
   const Eigen::ArrayXf& get_max_margins() const { return max_margins_; }
@@ -45,11 +51,14 @@ class BlockNorms {
  private:
   using CachedNorms = LazyValue<Eigen::ArrayXf>;
 
+  /// compute_norm takes the first row of a block.
+  Eigen::ArrayXf arrange_norms(const auto& compute_norm) const;
   Operand make_operand(const float* values, const CachedNorms& cached) const;
 
   const DraftTable& table_;
   std::vector<std::size_t> member_counts_;
   Eigen::Index block_count_ = 0;
+  Eigen::Index group_offset_ = 0;
   Eigen::ArrayXf max_margins_;
   /// By row: the inverse of its spare capacity.
   Eigen::ArrayXf scales_;

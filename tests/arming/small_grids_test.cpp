@@ -251,7 +251,7 @@ TEST_F(SmallGrid, TableThatItsReadersWouldRefuseIsNotEncoded) {
   ComputedTable computed = compute();
   computed.table.zones[0].constraints.assign(1, {0, {{{0}, 1}}, {{0, 0}}});
   EXPECT_NO_THROW(make_table_image(computed));
-  computed.table.zones[0].constraints[0].terms.assign(2'000'000, {{0}, 1});
+  computed.table.zones[0].constraints[0].terms.assign(2'000'000, {{0}, UINT32_MAX});
   EXPECT_THROW(make_table_image(computed), InputError);
 }
 

@@ -1752,7 +1752,7 @@ components:
         kind: {enum: [opening, partial_loss, recovery], description: "The element's whole loss, a step of a supply's run-down, or its return."}
         power_mw: {type: [number, "null"], description: Before the change. Null if none was measured.}
         remaining_mw: {type: [number, "null"], description: After a partial loss or a recovery.}
-        lost_supply_mw: {type: [number, "null"], description: "What the main island has lost, if the table could not know that. It is 0, and nothing is shed, for a supply behind a radial line that has just opened, and for a radial line that has gained a parallel path."}
+        lost_supply_mw: {type: [number, "null"], description: "What the main island has lost, if the table could not know that. For a supply behind a radial line that has just opened, it is what that event has not counted. It is 0 for a radial line that has gained a parallel path."}
         detected_at_us: {type: integer}
         pinned_version: {type: integer}
         hold_ms: {type: number}

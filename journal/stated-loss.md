@@ -28,3 +28,21 @@ shows open of that line's last 10 s, and the substation opens again only those. 
 | The line trips just after its import has returned | 0 MW for 648 MW, since the import's report stated 0 although the table had the line at 0 | The supply states 0 only if the line's entry covers the flow that the line reported. 650 MW. |
 
 **Limit.** If the second circuit loses its power with no contact or signal within 1 s of the first, it is not reported. Only a monitored supply or the frequency loop then sheds.
+
+## The second version
+
+A second tester found [five more regressions](bugs/amount/radial-supply-states-zero.md). Each patch had added a condition under which a supply may state 0.
+
+**Invariant.** The reports of a line and of the supplies behind it add up to what the main island has lost. The supply's detector evaluates the entry rule with and without the line's event, and
+states the rest, which the rule adds as it is. It states nothing where the rule alone counts enough, since the rule also adds branch relief and repeats undone trips.
+This replaced the comparison with the table's flow, the test of an open line, and the tables that had no rule for a separated supply.
+
+480 random sequences of trips, run-downs and returns ran on eleven kinds of radial area. 45 went under 49.11 Hz or over 50.68 Hz on release 0.3, 40 on the first version, and 33 on a draft of this one.
+Most of the rest lose two circuits that were both in service, which tables only alarm.
+
+| wrong guess | result |
+| --- | --- |
+| A recovery after the line's opening shows that it has reclosed | A detector also reports one 1 ms before a loss, if the return was too brief to judge. 1,286 MW for 648. |
+| A supply whose recovery cancels its loss can state 0 | The substations then did not open again the feeders that had been closed. 0 MW. |
+| Only the table that the line used matters | If the supply's report names a newer one, its top-up sheds for the line too. 1,303 MW. |
+| A returned line has been shed for in full, since substations open its reclosed feeders again | If the dispatch has absorbed the return, they are still open. 127 MW for 648. The opposite guess sheds twice after a closing by hand, but the grid stays secure. |

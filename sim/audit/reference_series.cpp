@@ -47,6 +47,12 @@ ReferenceTable::RuleInputs ReferenceTable::split_events(const std::vector<RuleEv
     }
     surplus_kw = std::max(surplus_kw, event.step.manual_shed_kw);
     const Contingency& rule = get_rule(event.contingency);
+    if (event.step.lost_supply_kw && rule.is_armed && rule.power_kw > 0 &&
+        !rule.is_on_other_island) {
+      inputs.other_supply +=
+          std::min(convert_to_units(*event.step.lost_supply_kw), rule.supply + rule.max_excess);
+      continue;
+    }
     const bool is_opening = !event.step.remaining_kw;
     std::vector<LevelSeries>& list = elements[event.contingency];
     if (list.empty() || (is_opening && list.back().is_open)) {

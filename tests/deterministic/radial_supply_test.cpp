@@ -52,11 +52,7 @@ grid = {{case = "{}/grid.json"}}
 system = {{controllers = 3, telemetry_per_s = 1000}}
 step = [{}])",
                                    duration_s, directory.get_path().string(), steps)));
-    if (is_shed_late_) {
-      EXPECT_KNOWN_BUG(run.findings.violations.empty());
-    } else {
-      EXPECT_THAT(run.findings.violations, testing::IsEmpty()) << steps;
-    }
+    EXPECT_THAT(run.findings.violations, testing::IsEmpty()) << steps;
     std::int64_t tripped_at_us = 0;
     for (const auto& step : run.records["steps"]) {
       tripped_at_us =
@@ -82,8 +78,6 @@ step = [{}])",
                                                  8 + delay_s));
   }
 
-  /// Whether the open bug of a shed after the trip deadline applies.
-  bool is_shed_late_ = false;
   GridModel model_ = generate_grid({20, 2, 100, 10}, 1);
 };
 
@@ -128,7 +122,6 @@ TEST_F(RadialSupplyTest, BothCircuitsAreShedForIfTheyTripJustAfterOneHasReturned
 }
 
 TEST_F(RadialSupplyTest, LineThatTripsJustAfterItsImportHasReturnedIsShedFor) {
-  is_shed_late_ = true;
   for (const double delay_s : {0.6, 0.7}) {
     EXPECT_NEAR(simulate_last_shed_mw(20, fmt::format(R"(
 {{at_s = 3, action = "trip", contingencies = [0]}},

@@ -6,8 +6,8 @@
 
 **Cause.** The table covered the line's event but not the later report of the import behind it. It kept the import armed for its return, so the carried report was a whole loss there.
 
-**Fix.** Two parts of [the stated loss](../../stated-loss.md). The import's report states that it has lost nothing further. That needs format level 2, and the line's report at its detector. So a table that covers such a line also has no rule for a supply whose report is still due. The rerun shed 552 MW in all.
+**Fix.** See [the stated loss](../../stated-loss.md). The import's report states that it has lost nothing further. That needs format level 2, and the line's report at its detector. The rerun shed 552 MW in all.
 
-**Cost.** In that one table the import is not armed for a return.
+A table that covered such a line at first also had no rule for the supply. That left the supply unarmed after a reclose, and was removed.
 
 **Test.** `RadialTie.NextTableDoesNotShedAgainForTheInfeedsReport`.

@@ -197,7 +197,7 @@ class TableCalculation {
         float(compute_import_mw(model_, power_flow_, solution_.generator_output_mw));
     details.max_verified_size =
         std::min(summary.max_verified_size, computed.table.common.storm.assured_count);
-    for (const ContingencyId id : separated_.all) {
+    for (const ContingencyId id : separated_.energized) {
       computed.table.common.contingencies[id] = {
           .state = get_state(id),
           .is_on_other_island = options_.format_level >= FormatLevel::level_2};

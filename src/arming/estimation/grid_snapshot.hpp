@@ -105,9 +105,6 @@ struct GridSnapshot {
   std::map<UnitId, double> storm_units_mw;
   /// For each other island in which a substation reports the frequency.
   std::vector<IslandFrequency> island_frequencies;
-  /// Behind a radial line whose loss the snapshot includes, while their own reports of that loss
-  /// can still follow the snapshot; in ascending order.
-  std::vector<ContingencyId> unreported_separations;
   /// For a line whose recent shed still stands in part: its lost flow, less that load. Its return
   /// is a surplus of that load, so a second loss needs no more than this.
   std::map<ContingencyId, double> max_repeated_losses_mw;

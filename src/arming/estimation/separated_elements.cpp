@@ -65,19 +65,14 @@ SeparatedElements::SeparatedElements(const GridModel& model, const GridSnapshot&
     if (from_island == 0 || to_island == 0) {
       continue;
     }
-    const bool is_energized =
-        powers[from_island].is_energized() || powers[to_island].is_energized();
-    if (is_energized) {
+    if (powers[from_island].is_energized() || powers[to_island].is_energized()) {
       energized.push_back(id);
-    }
-    if (is_energized || std::ranges::binary_search(snapshot.unreported_separations, id)) {
-      all.push_back(id);
     }
   }
 }
 
 bool SeparatedElements::contains(ContingencyId id) const {
-  return std::ranges::binary_search(all, id);
+  return std::ranges::binary_search(energized, id);
 }
 
 }  // namespace ras

@@ -4,8 +4,7 @@
 
 namespace ras {
 
-/// The contingencies whose loss cannot change the balance or the flows of the main island. Each
-/// list is in ascending order.
+/// The contingencies whose loss cannot change the balance or the flows of the main island.
 ///
 /// An island needs no governor to run, so the measurements decide, and not the power flow. A
 /// de-energized supply is expected to return on the main island.
@@ -14,9 +13,7 @@ struct SeparatedElements {
 
   bool contains(ContingencyId id) const;
 
-  /// Those of energized, and those of GridSnapshot::unreported_separations on any other island.
-  std::vector<ContingencyId> all;
-  /// On another island that is measured to supply its load.
+  /// On another island that is measured to supply its load, in ascending order.
   std::vector<ContingencyId> energized;
 };
 

@@ -157,7 +157,7 @@ BalanceConstraint::BalanceConstraint(const GridModel& model, const OperatingPoin
   stage_gap_mw_ =
       compute_max_loss_mw(intact_response_, frequency.nominal_hz - frequency.get_first_stage_hz()) -
       max_secure_mw;
-  for (const ContingencyId id : separated.all) {
+  for (const ContingencyId id : separated.energized) {
     real_losses_mw_[id] = 0;
   }
   const double returned_share =

@@ -295,8 +295,6 @@ void TableScheduler::start_computation() {
     apply_loss(context_.get_model(), loss, snapshot);
   }
   snapshot.returning_contingencies = list_open_elements(context_.get_model(), snapshot);
-  snapshot.unreported_separations =
-      list_unreported_separations(context_, registry_.get_log(), slot_.snapshot_time);
   snapshot.max_repeated_losses_mw =
       bound_repeated_losses_mw(context_, registry_.get_log(), slot_.snapshot_time, snapshot);
   latest_snapshot_ = std::make_shared<const GridSnapshot>(std::move(snapshot));

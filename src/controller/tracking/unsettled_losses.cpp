@@ -1,7 +1,5 @@
 #include "controller/tracking/unsettled_losses.hpp"
 
-#include <set>
-
 #include "arming/estimation/operating_point.hpp"
 #include "arming/estimation/reclose_estimator.hpp"
 #include "controller/estimation/state_estimator.hpp"
@@ -9,7 +7,6 @@
 #include "grid/radial_lines.hpp"
 #include "scheme/protocol/balance_step.hpp"
 #include "scheme/protocol/timing.hpp"
-#include "scheme/table/radial_chain.hpp"
 
 namespace ras {
 
@@ -46,37 +43,6 @@ std::vector<UnsettledLoss> list_unsettled_losses(const StateContext& context, co
     }
   }
   return losses;
-}
-
-std::vector<ContingencyId> list_unreported_separations(const StateContext& context,
-                                                       const EventLog& log,
-                                                       TimePoint snapshot_time) {
-  const History& history = context.get_history();
-  std::set<ContingencyId> separated;
-  std::set<ContingencyId> reported;
-  for (const EventRecord& event : log.find_events_since(snapshot_time - max_separation_delay)) {
-    if (event.detected_at >= snapshot_time || get_step_kind(event) != StepKind::opening) {
-      continue;
-    }
-    const ContingencyId line = event.id.contingency;
-    reported.insert(line);
-    const TableId table = log.choose_table(event);
-    const TablePointer stored = table.version == default_version ? history.find_default_table(event)
-                                                                 : history.find_table(table);
-    if (!stored || !includes_supplies_behind(stored->image.header.radial_supplies, event)) {
-      continue;
-    }
-    const auto decoded = context.state.get_decoded_tables().get_table(*stored);
-    const std::vector<ContingencyRule>& rules = decoded->table.common.contingencies;
-    for (ContingencyId id = 0; id < rules.size(); ++id) {
-      if (is_behind(rules, id, line)) {
-        separated.insert(id);
-      }
-    }
-  }
-  std::vector<ContingencyId> unreported;
-  std::ranges::set_difference(separated, reported, std::back_inserter(unreported));
-  return unreported;
 }
 
 std::map<ContingencyId, double> bound_repeated_losses_mw(const StateContext& context,

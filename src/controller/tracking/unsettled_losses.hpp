@@ -28,12 +28,6 @@ std::optional<Imbalance> find_supply_return(const EventRecord& event);
 std::vector<UnsettledLoss> list_unsettled_losses(const StateContext& context, const EventLog& log,
                                                  TimePoint snapshot_time);
 
-/// GridSnapshot::unreported_separations: the contingencies with no opening before snapshot_time,
-/// for which the entry of a radial line has shed within max_separation_delay before it.
-std::vector<ContingencyId> list_unreported_separations(const StateContext& context,
-                                                       const EventLog& log,
-                                                       TimePoint snapshot_time);
-
 /// GridSnapshot::max_repeated_losses_mw, for the lines that were lost within timing::table_life
 /// before snapshot_time.
 std::map<ContingencyId, double> bound_repeated_losses_mw(const StateContext& context,

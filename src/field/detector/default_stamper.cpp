@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "scheme/protocol/balance_step.hpp"
-#include "scheme/table/local_default.hpp"
+#include "scheme/table/default_rule.hpp"
 
 namespace ras {
 namespace {
@@ -141,14 +141,60 @@ bool DefaultStamper::is_behind(ContingencyId contingency, ContingencyId line) co
   return false;
 }
 
+bool DefaultStamper::is_shared_with_line(const EventRecord& loss, const EventRecord& line) const {
+  return std::pair(loss.detected_at, loss.id.contingency) <
+             std::pair(line.detected_at, line.id.contingency) &&
+         line.detected_at - loss.detected_at <= max_line_delay &&
+         is_behind(loss.id.contingency, line.id.contingency);
+}
+
+std::optional<std::int32_t> DefaultStamper::find_line_flow_kw(const EventRecord& line,
+                                                              std::int32_t latest_kw,
+                                                              const LossDetector& losses,
+                                                              Instant now) const {
+  // The flow from before a fault can include a loss of this age.
+  constexpr Duration max_loss_age = 1500ms;
+  // Power that vanishes behind a closed breaker is reported this much later.
+  constexpr Duration max_report_delay = 500ms;
+  std::int64_t shared_kw = 0;
+  std::int64_t older_kw = 0;
+  TimePoint first_at = line.detected_at;
+  for (const EventRecord& loss : state_.losses) {
+    const auto is_later_loss = [&](const EventRecord& other) {
+      return other.id.contingency == loss.id.contingency && other.detected_at > loss.detected_at;
+    };
+    const bool has_returned =
+        !loss.remaining_kw && std::ranges::any_of(state_.losses, is_later_loss);
+    if (!has_returned && loss.detected_at < line.detected_at &&
+        line.detected_at - loss.detected_at <= max_loss_age &&
+        is_behind(loss.id.contingency, line.id.contingency)) {
+      (is_shared_with_line(loss, line) ? shared_kw : older_kw) += compute_own_loss_kw(loss);
+      first_at = std::min(first_at, loss.detected_at);
+    }
+  }
+  const std::optional<std::int32_t> earlier_kw = to_kilowatts(losses.find_past_power_mw(
+      line.id.contingency, now.monotonic - (now.time - first_at) - max_report_delay,
+      now.monotonic));
+  if (shared_kw + older_kw == 0 || !earlier_kw || !line.power_kw) {
+    return line.power_kw;
+  }
+  // A report of 0 would count as the nominal flow.
+  const std::int64_t flow_kw =
+      std::max({std::min(std::abs(*earlier_kw) - older_kw, std::abs(*line.power_kw) + shared_kw),
+                std::int64_t{std::abs(latest_kw)}, std::int64_t{1}});
+  return (*earlier_kw < 0 ? -1 : 1) * convert_to_default_kw(static_cast<double>(flow_kw) / 1000);
+}
+
 std::int64_t DefaultStamper::compute_loss_kw(const EventRecord& report) const {
   const ContingencyId id = report.id.contingency;
   std::int64_t loss_kw = compute_own_loss_kw(report);
   for (const EventRecord& earlier : state_.losses) {
     const ContingencyId other = earlier.id.contingency;
-    if (std::pair(earlier.detected_at, other) < std::pair(report.detected_at, id) &&
-        report.detected_at - earlier.detected_at <= max_separation_delay &&
-        (is_behind(id, other) || is_behind(other, id))) {
+    const bool follows_line =
+        !report.lost_supply_kw && is_behind(id, other) &&
+        std::pair(earlier.detected_at, other) < std::pair(report.detected_at, id) &&
+        report.detected_at - earlier.detected_at <= max_separation_delay;
+    if (follows_line || is_shared_with_line(earlier, report)) {
       loss_kw -= compute_own_loss_kw(earlier);
     }
   }
@@ -161,6 +207,9 @@ std::int64_t DefaultStamper::compute_own_loss_kw(const EventRecord& report) cons
   if (supply == state_.supplies.end() || is_on_other_island(report.id.contingency) ||
       is_surplus_step(report) || has_no_lost_supply(report)) {
     return 0;
+  }
+  if (report.lost_supply_kw) {
+    return std::min(*report.lost_supply_kw, max_default_kw);
   }
   if (const std::optional<std::int32_t> direction = supply->second.direction) {
     const std::int64_t flow_kw = get_removed_kw(report).value_or(0);

@@ -3,6 +3,7 @@
 #include <map>
 #include <utility>
 
+#include "field/detector/loss_detector.hpp"
 #include "field/table_store.hpp"
 #include "scheme/protocol/default_layout.hpp"
 #include "scheme/protocol/episode.hpp"
@@ -71,6 +72,11 @@ class DefaultStamper {
   bool is_on_other_island(ContingencyId contingency) const {
     return std::ranges::binary_search(state_.island_contingencies, contingency);
   }
+  /// The local default deducts the supplies that were lost just before their radial line, so the
+  /// line's report must have exactly those in its flow. Returns line.power_kw with that correction.
+  /// latest_kw is Detection::power_kw.
+  std::optional<std::int32_t> find_line_flow_kw(const EventRecord& line, std::int32_t latest_kw,
+                                                const LossDetector& losses, Instant now) const;
   /// Absent without has_base. The substations then use their own sums.
   std::optional<DefaultStart> make_start(const EventRecord& event) const;
   /// The same, with the event's start in roster unless that is null.
@@ -81,6 +87,8 @@ class DefaultStamper {
   void update_gap_layout();
   void update_supply(const CachedTable& table, ContingencyId id);
   bool is_behind(ContingencyId contingency, ContingencyId line) const;
+  /// Whether the local default deducts the loss from the line's.
+  bool is_shared_with_line(const EventRecord& loss, const EventRecord& line) const;
   /// The supply that the report's element has lost.
   std::int64_t compute_own_loss_kw(const EventRecord& report) const;
   /// What the report adds to the sum: a radial line and the supplies behind it are one loss.

@@ -107,7 +107,10 @@ void Detector::report_event(const Detection& detection, TimePoint now) {
           : nullptr;
   EventRecord event =
       stamper_.stamp(detection, tables_, clock_.get_start_time(), now, roster == nullptr);
+  const Instant instant{clock_.get_monotonic(now), now};
   if (event.table.version == default_version) {
+    event.power_kw =
+        default_stamper_.find_line_flow_kw(event, detection.power_kw.value_or(0), losses_, instant);
     event.default_start = default_stamper_.make_start(event, roster, events_);
     // After a restart, the partner can also have a roster that this detector still lacks.
     if (default_stamper_.may_lack_losses(clock_.get_start_time()) && !yields_to_partner(event)) {
@@ -121,9 +124,8 @@ void Detector::report_event(const Detection& detection, TimePoint now) {
   event.manual_shed_kw = manual_sheds_.sum_load_kw(events_.choose_table(event));
   event.commanded_by = unit_commands_.find_cause(event, events_, tables_);
   if (get_format_level() >= FormatLevel::level_2) {
-    event.lost_supply_kw =
-        LostSupplyFinder(losses_, events_, tables_)
-            .find_lost_supply_kw(event, detection.pre_fault_kw, {clock_.get_monotonic(now), now});
+    event.lost_supply_kw = LostSupplyFinder(losses_, events_, tables_, event, instant)
+                               .find_lost_supply_kw(detection.pre_fault_kw);
   }
   events_.add_report(event, now);
   if (const EventRecord* const preferred = events_.find_loss(event)) {

@@ -318,6 +318,13 @@ std::optional<bool> LossDetector::find_has_power(ContingencyId contingency, Dura
              : false;
 }
 
+std::optional<double> LossDetector::find_past_power_mw(ContingencyId contingency, Duration time,
+                                                       Duration now) const {
+  const auto element = elements_.find(contingency);
+  return element != elements_.end() ? element->second.voter.find_past_power_mw(time, now)
+                                    : std::nullopt;
+}
+
 std::optional<Duration> LossDetector::find_return_time(ContingencyId contingency) const {
   const auto element = elements_.find(contingency);
   return element != elements_.end() ? element->second.returned_at : std::nullopt;

@@ -55,6 +55,9 @@ class LossDetector {
   /// Whether the element is in service and carries power; nullopt if the site does not watch it, or
   /// its relays do not show that.
   std::optional<bool> find_has_power(ContingencyId contingency, Duration now) const;
+  /// See RelayVoter::find_past_power_mw.
+  std::optional<double> find_past_power_mw(ContingencyId contingency, Duration time,
+                                           Duration now) const;
   /// When the element last returned to service, on the monotonic clock.
   std::optional<Duration> find_return_time(ContingencyId contingency) const;
   /// Whether some relay contradicts itself or the others, or did in the last seconds.

@@ -78,6 +78,8 @@ class RelayChannel {
                                           std::optional<Duration> other_loss_at) const;
   /// The same, if the value was below the pickup or above it only briefly.
   std::optional<double> find_unqualified_power_mw(Duration now) const;
+  /// The analogue value at a time of the last 3 s; absent if the latest one is invalid.
+  std::optional<double> find_past_power_mw(Duration time, Duration now) const;
   /// Absent without a valid analogue value.
   std::optional<SupplyOutput> find_output(Duration now) const;
   /// After a series of steps has ended, a loss signal from before its last step needs a new fall.

@@ -63,6 +63,11 @@ std::optional<double> RelayChannel::find_pre_fault_mw(Duration now,
   return std::abs(earlier_mw) > std::abs(*before_mw) ? earlier_mw : *before_mw;
 }
 
+std::optional<double> RelayChannel::find_past_power_mw(Duration time, Duration now) const {
+  return histories_[RelayInput::value].is_valid(now) ? std::optional(power_.get_value_mw(time))
+                                                     : std::nullopt;
+}
+
 std::optional<double> RelayChannel::find_unqualified_power_mw(Duration now) const {
   if (!histories_[RelayInput::value].is_valid(now)) {
     return std::nullopt;

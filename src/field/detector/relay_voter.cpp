@@ -147,6 +147,16 @@ VotedLoss RelayVoter::measure_power(Duration now, std::optional<Duration> other_
           .is_power_qualified = before_mw.has_value()};
 }
 
+std::optional<double> RelayVoter::find_past_power_mw(Duration time, Duration now) const {
+  RelayValues powers_mw;
+  for (const Relay& relay : relays_) {
+    if (!relay.is_outvoted) {
+      powers_mw.add_value(relay.channel.find_past_power_mw(time, now));
+    }
+  }
+  return powers_mw.is_ambiguous() ? std::nullopt : powers_mw.find_median();
+}
+
 std::optional<SupplyOutput> RelayVoter::find_output(Duration now) const {
   RelayValues present_mw;
   RelayValues forecast_mw;

@@ -48,6 +48,8 @@ class RelayVoter {
                                      std::optional<Duration> other_loss_at = std::nullopt) const;
   /// The powers that find_loss would give if enough relays voted now.
   VotedLoss measure_power(Duration now, std::optional<Duration> other_loss_at) const;
+  /// The median of RelayChannel::find_past_power_mw, unless two values disagree.
+  std::optional<double> find_past_power_mw(Duration time, Duration now) const;
   /// The median of the relays' outputs. Its signalled_mw needs as many relays as a loss does.
   std::optional<SupplyOutput> find_output(Duration now) const;
   void rebase_run_down(Duration stepped_at);

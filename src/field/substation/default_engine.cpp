@@ -11,6 +11,7 @@
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/default_codec.hpp"
 #include "scheme/table/entry.hpp"
+#include "scheme/table/radial_chain.hpp"
 
 namespace ras {
 namespace {
@@ -285,9 +286,17 @@ DefaultLoss DefaultEngine::make_loss(const EventRecord& event) const {
       !common_.contingencies[loss.contingency].is_reversed) {
     loss.power_kw = -*loss.power_kw;
   }
+  const bool is_stated = event.lost_supply_kw && loss.contingency < common_.contingencies.size() &&
+                         common_.contingencies[loss.contingency].loss_permille > 0;
+  if (is_stated) {
+    loss.power_kw = std::max(0, *event.lost_supply_kw) *
+                    (common_.contingencies[loss.contingency].is_reversed ? -1 : 1);
+  }
   for (const CountedLoss& counted : history_.losses) {
+    // A stated loss is net of the lines in front of its element.
     if (is_shared_loss(common_, loss.contingency, counted.contingency,
                        event.detected_at - counted.detected_at) &&
+        !(is_stated && is_behind(common_.contingencies, loss.contingency, counted.contingency)) &&
         !has_returned_since(event, counted.detected_at)) {
       loss.shared_kw += counted.added.loss_kw;
     }

@@ -41,6 +41,7 @@ EntryExtent EpisodeBalance::evaluate_events(const CommonSection& common,
                                             std::span<const EventRecord> events) {
   series_.clear();
   members_.clear();
+  stated_supply_ = 0;
   manual_shed_kw_ = 0;
   has_late_member_ = false;
   extent_ = {};
@@ -50,12 +51,9 @@ EntryExtent EpisodeBalance::evaluate_events(const CommonSection& common,
 EntryExtent EpisodeBalance::append_events(const CommonSection& common,
                                           std::span<const EventRecord> events) {
   for (const EventRecord& event : events) {
-    // The side of a split that names a roster sheds the whole loss, and none of this table's
-    // targets.
-    if (event.commanded_by || has_no_lost_supply(event) || names_roster(event)) {
+    if (!add_event(common, event)) {
       continue;
     }
-    add_event(common, event);
     if (common.uses_running_maximum ? !is_surplus_step(event) : &event == &events.back()) {
       const PrefixBalance balance = compute_balance(common);
       const auto extend = [&] { return extend_entry(common, extent_, members_, balance); };
@@ -67,11 +65,20 @@ EntryExtent EpisodeBalance::append_events(const CommonSection& common,
   return extent_;
 }
 
-void EpisodeBalance::add_event(const CommonSection& common, const EventRecord& event) {
+bool EpisodeBalance::add_event(const CommonSection& common, const EventRecord& event) {
+  // The side of a split that names a roster sheds the whole loss, and none of this table's targets.
+  if (event.commanded_by || has_no_lost_supply(event) || names_roster(event)) {
+    return false;
+  }
   manual_shed_kw_ = std::max(manual_shed_kw_, event.manual_shed_kw);
   const ContingencyId id = event.id.contingency;
   const StepKind kind = get_step_kind(event);
   const ContingencyRule* const rule = is_armed(common, id) ? &common.contingencies[id] : nullptr;
+  if (event.lost_supply_kw && rule != nullptr && rule->power_kw > 0 && !rule->is_on_other_island) {
+    stated_supply_ += std::min(convert_to_balance_units(common, *event.lost_supply_kw),
+                               std::uint64_t{rule->supply} + rule->max_excess);
+    return true;
+  }
 
   const auto latest = std::ranges::find(series_ | std::views::reverse, id, &Series::contingency);
   // After a return that no record states, an opening is a further loss.
@@ -102,6 +109,33 @@ void EpisodeBalance::add_event(const CommonSection& common, const EventRecord& e
     members_.push_back(id);
     has_late_member_ |= has_earlier_loss && rule != nullptr && !rule->is_on_other_island;
   }
+  return true;
+}
+
+double EpisodeBalance::sum_supply_kw(const CommonSection& common) const {
+  const auto& rules = common.contingencies;
+  const auto sum_members = [&](const auto& is_counted) {
+    std::uint64_t supply = 0;
+    for (const ContingencyId id : members_) {
+      supply += is_armed(common, id) && is_counted(id) ? rules[id].supply : 0;
+    }
+    return supply;
+  };
+  const auto has_member_behind = [&](ContingencyId line) {
+    return std::ranges::any_of(members_, [&](auto id) { return is_behind(rules, id, line); });
+  };
+  std::uint64_t supply = compute_balance(common).other_supply;
+  for (auto member = members_.begin(); member != members_.end(); ++member) {
+    const auto is_in_front = [&](ContingencyId line) { return is_behind(rules, *member, line); };
+    if (std::find(members_.begin(), member, *member) == member &&
+        std::ranges::none_of(members_, is_in_front)) {
+      supply += std::max(sum_members([&](ContingencyId id) { return id == *member; }),
+                         sum_members([&](ContingencyId id) {
+                           return is_behind(rules, id, *member) && !has_member_behind(id);
+                         }));
+    }
+  }
+  return static_cast<double>(supply) * common.unit_w / 1000;
 }
 
 std::uint64_t EpisodeBalance::count_other_supply(const CommonSection& common,
@@ -156,7 +190,7 @@ std::uint64_t EpisodeBalance::count_stated_excess(const CommonSection& common,
 }
 
 PrefixBalance EpisodeBalance::compute_balance(const CommonSection& common) const {
-  PrefixBalance balance{.has_late_member = has_late_member_};
+  PrefixBalance balance{.other_supply = stated_supply_, .has_late_member = has_late_member_};
   std::int64_t surplus_kw = manual_shed_kw_;
   for (const Series& series : series_) {
     if (is_on_other_island(common, series.contingency)) {

@@ -26,6 +26,11 @@ class EpisodeBalance {
   EntryExtent evaluate_events(const CommonSection& common, std::span<const EventRecord> events);
   /// Continues the episode on the same section.
   EntryExtent append_events(const CommonSection& common, std::span<const EventRecord> events);
+  /// Continues the episode for sum_supply_kw alone, and leaves the extent as it is. Returns false
+  /// if the rule ignores the event.
+  bool add_event(const CommonSection& common, const EventRecord& event);
+  /// The lost supply that the episode counts, with each radial line and what is behind it once.
+  double sum_supply_kw(const CommonSection& common) const;
 
   /// The contingencies that have opened with about the power that the table assumed, or more.
   std::span<const ContingencyId> get_members() const { return members_; }
@@ -47,7 +52,6 @@ class EpisodeBalance {
     std::int64_t stated_kw = 0;
   };
 
-  void add_event(const CommonSection& common, const EventRecord& event);
   /// What the series adds to the balance beyond its contingency's own rule, in balance units.
   std::uint64_t count_other_supply(const CommonSection& common, const Series& series) const;
   /// What a radial line's stated loss exceeds its rule and the losses behind it by, likewise.
@@ -55,6 +59,8 @@ class EpisodeBalance {
 
   std::vector<Series> series_;
   std::vector<ContingencyId> members_;
+  /// The stated losses of supplies, in balance units.
+  std::uint64_t stated_supply_ = 0;
   EntryExtent extent_;
   TimePoint witness_cutoff_ = TimePoint::max();
   std::uint32_t manual_shed_kw_ = 0;

@@ -114,9 +114,8 @@ struct EventRecord {
   /// rank are those of an event that was detected at the sending.
   Duration send_delay{};
   /// From format level 2: what the main island has lost, if the table cannot know that; see
-  /// protocol/radial_supply.hpp. It is 0 for a supply behind a radial line that has just opened,
-  /// and for a radial line that has gained a parallel path. The record then adds nothing to any
-  /// entry. It is positive for a radial line that has returned too recently for the table.
+  /// protocol/radial_supply.hpp. For a supply it is what its radial line's event has not counted,
+  /// and for such a line its flow, or 0 with a parallel path. With 0 the record adds to no entry.
   std::optional<std::int32_t> lost_supply_kw;
   /// Not stored or compared, and sent only beside the records of a notice or a LossHistory. Absent
   /// in a record that was sent under KeyScheme::shared.

@@ -28,6 +28,10 @@ struct RadialSupply {
   /// Whether the local default sheds for it as for a supply.
   bool is_default_supply = false;
 
+  double convert_to_supply_kw(std::int32_t flow_kw) const {
+    return is_reversed ? -static_cast<double>(flow_kw) : flow_kw;
+  }
+
   bool operator==(const RadialSupply&) const = default;
   RAS_FIELDS(line, is_reversed, is_open, supply_kw, parallel_lines, has_unmonitored_parallel,
              is_default_supply)
@@ -38,15 +42,6 @@ inline const RadialSupply* find_radial_supply(std::span<const RadialSupply> supp
                                               ContingencyId line) {
   const auto found = std::ranges::lower_bound(supplies, line, {}, &RadialSupply::line);
   return found != supplies.end() && found->line == line ? &*found : nullptr;
-}
-
-/// Whether the entry for a line's opening includes the supplies behind it. supplies are those of
-/// the event's table.
-inline bool includes_supplies_behind(std::span<const RadialSupply> supplies,
-                                     const EventRecord& event) {
-  const RadialSupply* const supply = find_radial_supply(supplies, event.id.contingency);
-  return !event.is_disarmed && !event.commanded_by && !event.remaining_kw &&
-         (event.lost_supply_kw ? *event.lost_supply_kw > 0 : supply == nullptr || !supply->is_open);
 }
 
 }  // namespace ras

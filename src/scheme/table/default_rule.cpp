@@ -135,10 +135,6 @@ std::int64_t compute_lost_power_kw(const DefaultCommon& common, const DefaultSub
 
 bool is_shared_loss(const DefaultCommon& common, ContingencyId contingency, ContingencyId other,
                     Duration delay) {
-  // A line that opens later than this after a supply behind it reports only what was left.
-  constexpr Duration max_line_delay = 1s;
-  // A supply that has been separated can run for a while before it trips.
-  constexpr Duration max_supply_delay = 30s;
   const auto is_within_window = [&](Duration supply_delay) {
     return supply_delay >= -max_line_delay && supply_delay <= max_supply_delay;
   };

@@ -17,6 +17,11 @@
 
 namespace ras {
 
+/// A line that opens later than this after a supply behind it reports only what was left.
+inline constexpr Duration max_line_delay = 1s;
+/// A supply that has been separated can run for so long before it trips.
+inline constexpr Duration max_supply_delay = 30s;
+
 struct DefaultLoss {
   ContingencyId contingency = 0;
   /// As the event reports it.

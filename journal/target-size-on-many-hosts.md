@@ -9,3 +9,24 @@ One host of 32 cores is saturated by the 6,400 processes of the target size, so 
 3. Does the stretch size, without multicast, keep every answer through a controller's power cut and a zone that is cut off?
 
 The smallest cluster for the first two has 16 machines: five controllers, ten field hosts and one that forwards positions. The third needs 33.
+
+## Method
+
+Each run has 12,000 feeders, 600 contingencies, every unit and 120,000 messages a second, and eight losses in 135 s, each restored after 4 s or more. Grid A is case2869pegase as published, on 16 machines,
+and grid B is ACTIVSg2000, stressed, on 13. `ras-sim host` ran on each under `benchmarks.time_breakdown`, with chrony. The machines are virtual, their traffic goes through tunnels that use their cores,
+and their processors can differ by a factor of two. The limits are those of [the breakdown on one host](time-breakdown.md).
+
+## Before
+
+No fault was injected. 28c30d55 is release 0.3, and 0c1dae08 has the bounded searches but no other work on speed. The hypervisor withheld up to 45% of some hosts, so these tables are slower than
+an earlier measurement of release 0.3, which had 1,050 ms. The times are in ms, at the half, at 90% and the last.
+
+| run | the leader's steady table | within 10 s of a step | between pushes | a trip above its path | CPU ms in a period: substation, detector | their kbit/s | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| A, 28c30d55 | 1,865, 2,421, 2,876 | 1,989, 2,899, 3,247 | 2,121, 2,898, 4,043 | 73, 217, 375 | 12.2, 26.8 | 537, 1,047 | 253 late trips, 803 late reports |
+| A, 0c1dae08 | 588, 918, 1,180 | 807, 991, 1,332 | 1,958, 2,339, 2,531 | 59, 149, 266 | 7.7, 13.3 | 713, 1,373 | 184 late trips, 1,005 late reports |
+| B, 28c30d55 | 1,598, 1,938, 2,364 | Tables stopped | 2,178, 2,407, 13,892 | 71, 135, 319 | 11.9, 31.2 | 94, 384 | 38 tables in all; P6, P7 and P8 too |
+| B, 0c1dae08 | 572, 899, 2,244 | 940, 1,671, 2,764 | 1,997, 2,484, 3,798 | 4, 66, 312 | 9.8, 18.0 | 335, 1,695 | 127 late trips, 70 late reports |
+
+At the stretch size, on 33 machines with a power cut and a partition, 0c1dae08 collapsed. Half of the nodes needed over 36 s for their first table, repairs flooded the protection class,
+459 trips used the local default, and one event used two versions. The leader's table took 1,386 ms.

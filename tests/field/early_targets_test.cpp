@@ -153,6 +153,22 @@ TEST_F(EarlyTrips, AreConfirmedWithTheVersionThatWinsAfterAStallBeyondTheEventsL
   EXPECT_THAT(take_confirmed_trips(), ElementsAre(testing::Field(&TripRecord::version, 5)));
 }
 
+TEST_F(EarlyTrips, OmitASupplyWhoseReliefAnEventInFlightCanWithhold) {
+  for (const Version version : {7, 8}) {
+    ArmingTable table = make_table(5);
+    table.common.storm = {.assured_count = 1, .budget = 1};
+    table.common.contingencies.assign(3, {.loss = 1, .supply = 1, .relief = 10});
+    advance_to(2s * version - 1s);
+    deliver_image(make_image(version, table));
+  }
+  advance_to(16050ms);
+  confirm_time();
+  deliver(detector_a, EventNotice{make_held_event(8, {7, 8})});
+  deliver({Role::detector, 2}, EventNotice{make_event(2, 7, 60ms)});
+  advance_to(now + 100ms);
+  EXPECT_THAT(take_commands(), IsEmpty());
+}
+
 // Both versions open the relief of a line that is heard first, with a hold or without one.
 TEST_F(EarlyTrips, AreConfirmedWithTheVersionThatWinsIfItsBudgetThenWithholdsThem) {
   for (const Version version : {7, 8}) {

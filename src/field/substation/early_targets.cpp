@@ -108,7 +108,7 @@ bool EarlyTargets::keep_common_targets(const EventLog& log, const EventRecord& e
     keep_listed_ids(selector.select_unit_targets(log, prefix, content, find_table), units_);
   }
   return !(feeders_.empty() && units_.empty()) &&
-         selector.is_relief_in_doubt(content.common, prefix.events);
+         selector.may_lose_relief(content.common, prefix.events);
 }
 
 std::uint16_t EarlyTargets::get_version_mask(Version named_version) const {

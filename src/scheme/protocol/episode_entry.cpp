@@ -120,9 +120,16 @@ void TargetSelector::collect_zone_entries(const ArmingTable& table,
 
 bool TargetSelector::is_relief_in_doubt(const CommonSection& common,
                                         std::span<const EventRecord> events) {
+  const ContingencyId id = events.back().id.contingency;
+  return id < common.contingencies.size() && common.contingencies[id].loss == 0 &&
+         may_lose_relief(common, events);
+}
+
+bool TargetSelector::may_lose_relief(const CommonSection& common,
+                                     std::span<const EventRecord> events) {
   const EventId& id = events.back().id;
   if (id.is_test || get_contingency_state(common, id.contingency) != ContingencyState::armed ||
-      common.contingencies[id.contingency].loss > 0 || is_on_other_island(common, id.contingency)) {
+      is_on_other_island(common, id.contingency)) {
     return false;
   }
   const EntryExtent extent = balance_.evaluate_events(common, events);

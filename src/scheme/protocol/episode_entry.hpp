@@ -64,7 +64,9 @@ class TargetSelector {
   void select_entry(const ArmingTable& table, std::span<const EventRecord> events,
                     std::vector<FeederId>& entry);
   void select_entry(const ArmingTable& table, std::span<const EventRecord> events, UnitSet& entry);
-  /// Whether the last event is a line whose relief an earlier event in flight could withhold.
+  /// Whether an earlier event in flight could withhold the last event's relief.
+  bool may_lose_relief(const CommonSection& common, std::span<const EventRecord> events);
+  /// The same, but only for a line: the frequency lets no loss of supply wait for that alone.
   bool is_relief_in_doubt(const CommonSection& common, std::span<const EventRecord> events);
 
  private:

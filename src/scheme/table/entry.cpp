@@ -496,6 +496,18 @@ bool fits_budget(const CommonSection& common, std::span<const ContingencyId> pre
          bound_surplus(common, prefix, extent, balance) <= common.storm.budget;
 }
 
+/// A contingency opens at most once within timing::loss_window, so two events in flight differ.
+std::int64_t sum_two_largest(const CommonSection& common, const auto& get_surplus) {
+  std::int64_t largest = 0;
+  std::int64_t second_largest = 0;
+  for (const ContingencyRule& rule : common.contingencies) {
+    const std::int64_t surplus = get_surplus(rule);
+    second_largest = std::max(second_largest, std::min(largest, surplus));
+    largest = std::max(largest, surplus);
+  }
+  return largest + second_largest;
+}
+
 }  // namespace
 
 ContingencyState get_contingency_state(const CommonSection& common, ContingencyId contingency) {
@@ -545,16 +557,21 @@ bool is_near_budget(const CommonSection& common, std::span<const ContingencyId> 
       is_assured(common, prefix)) {
     return false;
   }
-  // A contingency opens at most once within timing::loss_window, so the two events differ.
-  std::int64_t largest = 0;
-  std::int64_t second_largest = 0;
-  for (const ContingencyRule& rule : common.contingencies) {
-    const std::int64_t surplus = std::int64_t{rule.relief} + rule.depth - rule.supply;
-    second_largest = std::max(second_largest, std::min(largest, surplus));
-    largest = std::max(largest, surplus);
+  // A loss that the headroom absorbs lowers the surplus, but the headroom is granted only once.
+  std::int64_t unused_headroom =
+      common.balance_headroom - static_cast<std::int64_t>(balance.other_supply);
+  for (const ContingencyId id : prefix) {
+    unused_headroom -= id < common.contingencies.size() ? common.contingencies[id].loss : 0;
   }
-  return bound_surplus(common, prefix, extent, balance) + largest + second_largest >
-         common.storm.budget;
+  const std::int64_t added_surplus =
+      std::max(sum_two_largest(common,
+                               [](const ContingencyRule& rule) {
+                                 return std::int64_t{rule.relief} + rule.depth - rule.supply;
+                               }),
+               sum_two_largest(common, [](const ContingencyRule& rule) {
+                 return std::int64_t{rule.relief} + rule.loss - rule.supply;
+               }) - std::max<std::int64_t>(0, unused_headroom));
+  return bound_surplus(common, prefix, extent, balance) + added_surplus > common.storm.budget;
 }
 
 EntryExtent compute_entry_extent(const CommonSection& common,

@@ -1,5 +1,6 @@
 #include "sim/equipment/loss_recorder.hpp"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "base/time_units.hpp"
@@ -49,7 +50,8 @@ void LossRecorder::record_loss(RecordFile& detections, TimePoint now) {
   if (!loss_ || now < loss_->due_at) {
     return;
   }
-  if (site_ == (loss_->sites.empty() ? site_ : loss_->sites.front())) {
+  if ((loss_->sites.empty() || std::ranges::count(loss_->sites, site_) > 0) &&
+      element_->recorded_trip_at.exchange(tripped_at_) != tripped_at_) {
     const TimePoint detected_at = std::max(tripped_at_, element_->detected_at.load());
     nlohmann::json record = {
         {"time_us", to_microseconds(detected_at)},

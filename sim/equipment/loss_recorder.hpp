@@ -6,8 +6,9 @@
 
 namespace ras::sim {
 
-/// Times the physical losses of one element at one site. Of the sites that can see a loss, the
-/// first writes its line of detections.jsonl, with the earliest times of any.
+/// Times the physical losses of one element at one site. Of a host's sites that can see a loss, the
+/// first to be due writes its line of detections.jsonl, with the earliest times of any. A merge of
+/// several hosts keeps the earliest line.
 class LossRecorder {
  public:
   LossRecorder(std::uint32_t site, SharedElement& element) : site_(site), element_(&element) {}

@@ -74,6 +74,8 @@ struct SharedElement {
   /// The relay process that is first: when a relay indicated the last trip, and when enough had.
   std::atomic<TimePoint> detected_at{};
   std::atomic<TimePoint> voted_at{};
+  /// The trips_at of the last loss that a relay process has recorded.
+  std::atomic<TimePoint> recorded_trip_at{};
 
   ElementCondition load_condition() const;
 };

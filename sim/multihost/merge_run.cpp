@@ -82,7 +82,8 @@ void merge_records(const std::vector<Part>& parts, const fs::path& output) {
         "drops.jsonl", "log.jsonl", "reports.jsonl", "versions.jsonl"}) {
     write_records(output, name, collect_records(parts, name));
   }
-  // A relay that starts again reports an element that is still open once more.
+  // The earliest line counts. The two ends of an element can be on two hosts, and a relay that
+  // starts again reports an element that is still open once more.
   std::vector<json> detections = collect_records(parts, record_names::detections);
   std::set<std::string> event_ids;
   std::erase_if(detections, [&](const json& record) {

@@ -92,7 +92,7 @@ PeerStatus Consensus::make_status(PeerId peer) const {
   PeerStatus status{.term = get_term(),
                     .role = role_,
                     .last = log_.get_last(),
-                    .refuses_pre_vote = role_ != NodeRole::follower || subscription_.has_value(),
+                    .refuses_pre_vote = role_ != NodeRole::follower || is_following(),
                     .has_disk_fault = log_.has_disk_fault(now_),
                     .hears_recipient = is_heard(peers_[peer]),
                     .votes_for_recipient = has_vote,
@@ -115,7 +115,7 @@ PeerStatus Consensus::make_status(PeerId peer) const {
   }
   if (subscription_ && subscription_->source == peer) {
     status.log_request = subscription_->request;
-    if (role_ == NodeRole::follower) {
+    if (is_following()) {
       status.match_index = std::min(subscription_->match_index, log_.get_durable_index());
     }
   }
@@ -123,8 +123,7 @@ PeerStatus Consensus::make_status(PeerId peer) const {
 }
 
 Duration Consensus::get_status_period(PeerId peer) const {
-  const bool is_idle =
-      role_ == NodeRole::follower && subscription_ && subscription_->source != peer;
+  const bool is_idle = is_following() && subscription_->source != peer;
   return is_idle ? RaftParameters::idle_status_period : RaftParameters::heartbeat_period;
 }
 

@@ -5,6 +5,9 @@
 // Safety with intact disks is Raft's: one durable vote in a term, for a log that is not behind;
 // and a commit only at an entry of the leader's term that a majority holds durably.
 //
+// A node may also copy a better log from a peer that does not lead, and acknowledges none of it.
+// That log has every entry whose commit counted this node, as the election rule already assumes.
+//
 // A disk may also be old or empty, so a node may have forgotten a vote or an acknowledgement.
 // Two more rules cover that; models/recovery.pml checks both.
 //  - Recovery. After a start a node neither votes nor acknowledges until it has adopted the term
@@ -98,6 +101,8 @@ class Consensus {
   /// The peer whose log this node is receiving.
   struct Subscription {
     PeerId source = 0;
+    /// The source is this follower's leader or candidate. Otherwise it only has a better log.
+    bool is_supported = false;
     LogRequest request;
     LogIndex match_index = 0;
     /// The source's log contradicts a commit, so its segments are ignored.
@@ -138,6 +143,7 @@ class Consensus {
   bool is_excluded(PeerId peer) const {
     return log_.get_last().exclusion.excludes(peer) && !is_recovery_forced_;
   }
+  bool is_following() const { return subscription_ && subscription_->is_supported; }
   void observe_term(Term term);
 
   // recovery.cpp
@@ -164,6 +170,8 @@ class Consensus {
   /// The leader, or else the live candidate that has this node's vote.
   std::optional<PeerId> find_supported_peer() const;
   bool has_pre_vote_majority() const;
+  /// The peer whose log this node needs in order to be elected, if that peer cannot lead.
+  std::optional<PeerId> find_catch_up_source() const;
   /// Whether the peers with working disks are a majority, with or without this node.
   bool has_healthy_majority(bool counts_self) const;
   /// See Status::can_lead.
@@ -180,7 +188,7 @@ class Consensus {
   Duration draw_duration(Duration limit);
 
   // replication.cpp
-  void subscribe_to(std::optional<PeerId> source);
+  void subscribe_to(std::optional<PeerId> source, bool is_supported);
   void update_transfers();
   void advance_leader_commit();
   void advance_follower_commit();

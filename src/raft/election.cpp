@@ -56,6 +56,19 @@ bool Consensus::has_pre_vote_majority() const {
   });
 }
 
+std::optional<PeerId> Consensus::find_catch_up_source() const {
+  const auto is_leaderless = [&](const Peer& peer) {
+    return is_voter(peer) && !peer.status.refuses_pre_vote;
+  };
+  if (!has_majority(is_leaderless) || has_pre_vote_majority()) {
+    return std::nullopt;
+  }
+  const auto best = std::ranges::max_element(peers_, {}, [&](const Peer& peer) {
+    return std::tuple(is_leaderless(peer), peer.status.last, peer.status.can_lead);
+  });
+  return best->status.can_lead ? std::nullopt : std::optional<PeerId>(best - peers_.begin());
+}
+
 Duration Consensus::draw_duration(Duration limit) {
   return Duration(random_() % static_cast<std::uint64_t>(limit.count()));
 }
@@ -82,8 +95,9 @@ void Consensus::advance_follower() {
     failed_campaign_count_ = 0;
   }
   // A voter requests the candidate's log at once, which saves the new leader a round trip.
-  subscribe_to(find_supported_peer());
-  if (subscription_ || !has_pre_vote_majority()) {
+  const std::optional<PeerId> supported = find_supported_peer();
+  subscribe_to(supported ? supported : find_catch_up_source(), supported.has_value());
+  if (supported || !has_pre_vote_majority()) {
     election_deadline_.reset();
   } else if (!election_deadline_) {
     // News of a term can overtake its candidate's own status, by way of a third node. Two nodes

@@ -39,7 +39,8 @@ bool Consensus::may_hide_conflict(const LogSegment& segment) const {
 }
 
 bool Consensus::has_conflicting_log() const {
-  const bool has_refused_source = subscription_ && subscription_->is_refused;
+  const bool has_refused_source = subscription_ && subscription_->is_refused &&
+                                  (is_following() || role_ == NodeRole::recovering);
   if (has_refused_source && is_recovery_forced_) {
     return true;
   }

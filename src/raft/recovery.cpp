@@ -54,7 +54,7 @@ void Consensus::advance_recovery() {
     recovery_target_->is_forced = !has_recovery_quorum();
   }
   const bool is_behind = recovery_target_ && log_.get_last() < recovery_target_->position;
-  subscribe_to(is_behind ? std::optional(recovery_target_->source) : std::nullopt);
+  subscribe_to(is_behind ? std::optional(recovery_target_->source) : std::nullopt, false);
   if (recovery_target_ && !is_behind && log_.get_durable_index() == log_.get_last().index) {
     finish_recovery();
   }

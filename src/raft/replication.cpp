@@ -5,11 +5,12 @@
 
 namespace ras::raft {
 
-void Consensus::subscribe_to(std::optional<PeerId> source) {
+void Consensus::subscribe_to(std::optional<PeerId> source, bool is_supported) {
   if (!source) {
     subscription_.reset();
-  } else if (!subscription_ || subscription_->source != *source) {
-    subscription_ = {*source, {++request_count_, log_.get_last()}};
+  } else if (!subscription_ || subscription_->source != *source ||
+             subscription_->is_supported != is_supported) {
+    subscription_ = {*source, is_supported, {++request_count_, log_.get_last()}};
   }
 }
 
@@ -32,8 +33,8 @@ void Consensus::handle_segment(PeerId peer, LogSegment segment) {
       subscription_->request.id != segment.request_id) {
     return;
   }
-  // A recovering node's source need not be a leader, so only a better log may overwrite its own.
-  if (role_ == NodeRole::recovering && segment.source_last <= log_.get_last()) {
+  // Unless the source leads, only a better log may overwrite this one.
+  if (!is_following() && segment.source_last <= log_.get_last()) {
     subscription_.reset();
     return;
   }
@@ -57,7 +58,10 @@ void Consensus::update_transfers() {
   for (Peer& peer : peers_) {
     const std::optional<LogRequest>& request = peer.status.log_request;
     const bool is_own_follower = role_ == NodeRole::leader && peer.status.term == get_term();
-    if (!request || !(is_own_follower || peer.status.role == NodeRole::recovering)) {
+    // Such a peer follows no one, and so checks that each segment is of a better log.
+    const bool is_catching_up =
+        peer.status.role == NodeRole::recovering || !peer.status.refuses_pre_vote;
+    if (!request || !(is_own_follower || is_catching_up)) {
       peer.transfer.reset();
     } else if (!peer.transfer || peer.transfer->request_id != request->id) {
       const std::optional<LogPosition> match = log_.find_possible_match(request->position);
@@ -109,7 +113,7 @@ void Consensus::advance_leader_commit() {
 }
 
 void Consensus::advance_follower_commit() {
-  if (!subscription_ || peers_[subscription_->source].status.commit_index == 0) {
+  if (!is_following() || peers_[subscription_->source].status.commit_index == 0) {
     return;
   }
   const LogIndex leader_commit_index = peers_[subscription_->source].status.commit_index;

@@ -152,6 +152,49 @@ TEST(Cluster, CommitsWheneverANodeReachesAMajorityOfWorkingDisks) {
   }
 }
 
+TEST(Cluster, OnlyNodeThatReachesAMajorityIsElectedAlthoughItsLogIsBehind) {
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    // With the lower threshold, the missing entries are in a snapshot.
+    TestCluster cluster(
+        {.peer_count = 5, .seed = seed, .snapshot_threshold_entries = seed % 2 == 0 ? 5U : 1000U});
+    const PeerId leader = cluster.wait_for_leader();
+    const PeerId hub = get_follower(leader, 1 + seed % 4);
+    cut_link(cluster, leader, hub);
+    for (int count = 0; count < 10; ++count) {
+      ASSERT_TRUE(cluster.commit(leader));
+    }
+    for (PeerId peer = 0; peer < 5; ++peer) {
+      cluster[peer].blocked_mask |= peer == hub ? 0 : ~(1U << hub);
+    }
+    EXPECT_TRUE(wait_for_new_leader(cluster, leader, 3s)) << seed;
+    ASSERT_TRUE(cluster.commit(hub)) << seed;
+    EXPECT_EQ(cluster[hub].applied.size(), 11);
+  }
+}
+
+TEST(Cluster, CommitsOnRandomTopologiesInWhichANodeReachesAMajority) {
+  std::mt19937 random(1);
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    TestCluster cluster({.peer_count = 5, .seed = seed, .snapshot_threshold_entries = 20});
+    cluster.wait_for_leader();
+    for (int step = 0; step < 10; ++step) {
+      // Node order[0] reaches three others, which is a majority even with one of them excluded.
+      std::array<PeerId, 5> order{0, 1, 2, 3, 4};
+      std::ranges::shuffle(order, random);
+      cluster.heal();
+      for (std::size_t first = 0; first < 5; ++first) {
+        for (std::size_t second = first == 0 ? 4 : first + 1; second < 5; ++second) {
+          if (random() % 4 > seed % 2) {
+            cut_link(cluster, order[first], order[second]);
+          }
+        }
+      }
+      cluster.run_for(1s);
+      ASSERT_TRUE(wait_for_commit(cluster, 5s)) << "seed " << seed << ", step " << step;
+    }
+  }
+}
+
 TEST(Cluster, NodeWithTheLowestCampaignPenaltyIsElected) {
   for (PeerId offset = 1; offset < 5; ++offset) {
     TestCluster cluster(five_nodes);

@@ -130,6 +130,21 @@ TEST_F(ConsensusTest, AcknowledgesNeitherVoteNorEntryBeforeItIsDurable) {
   EXPECT_EQ(node_->make_status(1).match_index, 1);
 }
 
+TEST_F(ConsensusTest, CopiesOnlyABetterLogFromAFollowerAndAcknowledgesNothing) {
+  start_recovered(make_disk(3, {1, 2}));
+  for (const PeerId peer : {1, 2, 3, 4}) {
+    receive(peer, {.term = 3, .role = NodeRole::follower, .last = {3, 3}});
+  }
+  ASSERT_TRUE(node_->make_status(1).log_request);
+  receive_segment(1, {.term = 3, .source_last = {1, 2}, .previous = {1, 1}, .entries = {{1, {}}}});
+  EXPECT_EQ(node_->make_status(1).last, (LogPosition{2, 2}));
+  receive_segment(1, {.term = 3, .source_last = {3, 3}, .previous = {1, 1}, .entries = {{3, {}}}});
+  const PeerStatus status = node_->make_status(1);
+  EXPECT_EQ(status.last, (LogPosition{3, 2}));
+  EXPECT_EQ(status.match_index, 0);
+  EXPECT_FALSE(status.refuses_pre_vote);
+}
+
 TEST_F(ConsensusTest, VotesOnceAndOnlyForALogThatIsNotBehind) {
   start_recovered(make_disk(2, {1, 2}));
   receive(1, {.term = 3, .role = NodeRole::candidate, .last = {1, 5}});

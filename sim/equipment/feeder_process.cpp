@@ -29,6 +29,8 @@ constexpr double underfrequency_margin_hz = 0.15;
 constexpr double max_ticks_per_s = 500;
 /// After a stall, the messages of at most this much time are made up.
 constexpr Duration max_catch_up = 500ms;
+/// A tick that is later shows a stall.
+constexpr Duration max_tick_delay = 1ms;
 
 class FeederBay {
  public:
@@ -70,7 +72,6 @@ class FeederBay {
     return now - (now - phase) % period + period;
   }
 
-  /// A breaker reports once, at once. Its regular messages serve as the retransmissions.
   void handle_commands() {
     for (const goose::ReceivedPdu& message : port_.receive_messages()) {
       for (const ReceivedCommand& received : inputs_.read_commands(message)) {
@@ -81,6 +82,11 @@ class FeederBay {
         }
       }
     }
+    report_positions();
+  }
+
+  /// A breaker reports once, at once. Its regular messages serve as the retransmissions.
+  void report_positions() {
     const TimePoint now = read_wall_clock();
     for (Meter& meter : meters_) {
       if (has_position_changed(meter, now)) {
@@ -199,7 +205,11 @@ int run_feeder(const std::filesystem::path& config_file, SubstationId substation
     const Duration now = read_monotonic_clock();
     if (now >= next_tick) {
       // After a stall, a breaker whose command is waiting must not be reported closed.
-      bay.handle_commands();
+      if (now - next_tick > max_tick_delay) {
+        bay.handle_commands();
+      } else {
+        bay.report_positions();
+      }
       // Scheduled times, not actual ones, so that lateness does not change the rate.
       bay.send_measurements(next_tick - last_tick);
       // Not on receipt, when other substations on this core are still to trip.

@@ -1,10 +1,9 @@
 #pragma once
 
 #include <array>
-#include <map>
 #include <span>
 
-#include "base/points.hpp"
+#include "field/point_map.hpp"
 #include "scheme/protocol/routing.hpp"
 
 namespace ras {
@@ -19,7 +18,7 @@ class PlaneSelector {
   std::uint32_t instant_count_ = 0;
   Duration last_time_{};
   /// When each plane last carried the point.
-  std::map<PointId, std::array<Duration, 2>> sent_at_;
+  PointMap<std::array<Duration, 2>> sent_at_;
 };
 
 }  // namespace ras

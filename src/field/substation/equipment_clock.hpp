@@ -1,8 +1,6 @@
 #pragma once
 
-#include <map>
-
-#include "base/points.hpp"
+#include "field/point_map.hpp"
 #include "field/substation/substation_parameters.hpp"
 #include "scheme/protocol/node_clock.hpp"
 #include "scheme/protocol/timing.hpp"
@@ -25,8 +23,7 @@ class EquipmentClock {
       }
     }
     for (PointSample& sample : samples) {
-      PointTime& point =
-          points_.try_emplace(sample.point, PointTime{sample.measured_at}).first->second;
+      PointTime& point = points_.find_or_add(sample.point, {sample.measured_at});
       if (sample.measured_at != point.measured_at) {
         point = {sample.measured_at, monotonic};
       }
@@ -54,7 +51,7 @@ class EquipmentClock {
     std::optional<Duration> changed_at;
   };
 
-  std::map<PointId, PointTime> points_;
+  PointMap<PointTime> points_;
   TimePoint newest_measured_at_{};
   /// Monotonic.
   Duration newest_received_at_{};

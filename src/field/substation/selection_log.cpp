@@ -84,6 +84,7 @@ Selection& SelectionLog::find_or_add_selection(const EventRecord& report, Versio
     entry = std::ranges::find(entries_, no_deadline, &Entry::due_at);
     entry = entry != entries_.end() ? entry : entries_.emplace(entry);
     entry->due_at = now + timing::event_life;
+    deadline_ = std::min(deadline_, entry->due_at);
   }
   Selection& selection = entry->selection;
   selection.report = report;
@@ -122,9 +123,13 @@ std::vector<Selection> SelectionLog::list_pending_statements() const {
 }
 
 bool SelectionLog::queue_statements(ConfirmationQueue& confirmations, TimePoint now) {
-  bool has_queued = false;
+  if (now < deadline_) {
+    return false;
+  }
+  deadline_ = no_deadline;
   for (auto& [selection, due_at, is_provisional] : entries_) {
     if (now < due_at) {
+      deadline_ = std::min(deadline_, due_at);
       continue;
     }
     for (Selection& part : split_selection(selection)) {
@@ -135,16 +140,12 @@ bool SelectionLog::queue_statements(ConfirmationQueue& confirmations, TimePoint 
     selection.feeders.clear();
     due_at = no_deadline;
     is_provisional = false;
-    has_queued = true;
   }
-  return has_queued;
-}
-
-TimePoint SelectionLog::get_deadline() const {
-  return std::ranges::min_element(entries_, {}, &Entry::due_at)->due_at;
+  return true;
 }
 
 void SelectionLog::shift_times(Duration step) {
+  deadline_ += deadline_ == no_deadline ? 0us : step;
   for (auto& [selection, due_at, is_provisional] : entries_) {
     if (due_at != no_deadline) {
       shift_event_time(selection.report, step);

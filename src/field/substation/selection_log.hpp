@@ -32,7 +32,7 @@ class SelectionLog {
   std::vector<Selection> list_pending_statements() const;
   /// Moves the selections that are due to confirmations. Returns whether there were any.
   bool queue_statements(ConfirmationQueue& confirmations, TimePoint now);
-  TimePoint get_deadline() const;
+  TimePoint get_deadline() const { return deadline_; }
   /// Call after the node's time has stepped.
   void shift_times(Duration step);
 
@@ -50,6 +50,8 @@ class SelectionLog {
   const UnitBank& units_;
   TableId default_table_;
   std::vector<Entry> entries_;
+  /// The earliest Entry::due_at.
+  TimePoint deadline_ = no_deadline;
   bool has_changed_ = false;
 };
 

@@ -278,8 +278,8 @@ void SubstationNode::process_samples(std::span<const PointSample> samples, TimeP
                                      TimePoint now) {
   discard_blocked_trips(now);
   bool has_changed = false;
-  std::vector<PointSample> telemetry(samples.begin(), samples.end());
-  for (PointSample& sample : telemetry) {
+  telemetry_.assign(samples.begin(), samples.end());
+  for (PointSample& sample : telemetry_) {
     const bool has_moved =
         breakers_.observe(sample, received_at, now) || units_.observe(sample, received_at, now);
     has_changed |= has_moved;
@@ -315,8 +315,8 @@ void SubstationNode::process_samples(std::span<const PointSample> samples, TimeP
   };
   state_openings(breakers_);
   state_openings(units_);
-  equipment_clock_.translate_times(telemetry, clock_, received_at);
-  send_telemetry(telemetry, has_changed, clock_.get_monotonic(now));
+  equipment_clock_.translate_times(telemetry_, clock_, received_at);
+  send_telemetry(telemetry_, has_changed, clock_.get_monotonic(now));
 }
 
 void SubstationNode::process_frequency(const PointSample& frequency, TimePoint received_at,

@@ -86,6 +86,8 @@ class SubstationNode final : public FieldNode {
   UnitBank units_;
   SelectionLog selections_{breakers_, units_, TripEngine::reserved_event_count};
   EquipmentClock equipment_clock_;
+  /// A reused buffer.
+  std::vector<PointSample> telemetry_;
   UnderfrequencyRelay underfrequency_relay_;
   Journal journal_{confirmations_};
   DefaultEngine local_default_;

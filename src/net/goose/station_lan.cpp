@@ -31,6 +31,21 @@ void enlarge_receive_buffer(int descriptor) {
   }
 }
 
+/// What each wake-up reads of every subscription. A node that has just been woken has cold caches,
+/// and these take one line for every few subscriptions.
+struct SubscriberSummary {
+  SubscriberSummary(const goose::Subscriber& subscriber, std::size_t hash)
+      : reference_hash(hash),
+        deadline(subscriber.get_deadline()),
+        is_expired(subscriber.is_expired()),
+        has_lasting_rejection(subscriber.has_lasting_rejection()) {}
+
+  std::size_t reference_hash;
+  TimePoint deadline;
+  bool is_expired;
+  bool has_lasting_rejection;
+};
+
 }  // namespace
 
 struct StationLan::State {
@@ -41,8 +56,8 @@ struct StationLan::State {
     std::size_t max_mapping_count = 0;
     subscribers.reserve(config.subscriptions.size());
     for (const Subscription& subscription : config.subscriptions) {
-      subscriber_indices.emplace(subscription.block.reference, subscribers.size());
-      subscribers.emplace_back(subscription, now);
+      summaries.emplace_back(subscribers.emplace_back(subscription, now),
+                             std::hash<std::string_view>()(subscription.block.reference));
       max_point_count = std::max(max_point_count, subscription.points.size());
       max_mapping_count = std::max(max_mapping_count, subscription.relays.size());
     }
@@ -56,6 +71,22 @@ struct StationLan::State {
     messages.reserve(std::max(goose::Port::max_received_pdus, subscribers.size()));
   }
 
+  std::optional<std::size_t> find_subscriber(std::string_view reference) const {
+    const std::size_t hash = std::hash<std::string_view>()(reference);
+    for (std::size_t index = 0; index < summaries.size(); ++index) {
+      if (summaries[index].reference_hash == hash &&
+          subscribers[index].get_reference() == reference) {
+        return index;
+      }
+    }
+    return std::nullopt;
+  }
+
+  /// Call it after each change of the subscriber.
+  void update_summary(std::size_t index) {
+    summaries[index] = {subscribers[index], summaries[index].reference_hash};
+  }
+
   /// Keeps a backward step of the node's clock from postponing the timers.
   void observe_time(TimePoint now) {
     const Duration step = now - std::exchange(last_time, now);
@@ -65,8 +96,9 @@ struct StationLan::State {
     if (failing_since) {
       *failing_since += step;
     }
-    for (goose::Subscriber& subscriber : subscribers) {
-      subscriber.shift_deadline(step);
+    for (std::size_t index = 0; index < subscribers.size(); ++index) {
+      subscribers[index].shift_deadline(step);
+      update_summary(index);
     }
     for (goose::CommandPublisher& publisher : publishers) {
       publisher.shift_deadlines(step);
@@ -83,12 +115,13 @@ struct StationLan::State {
 
   void handle_message(const goose::ReceivedPdu& received, Duration age, TimePoint now) {
     const goose::Pdu& pdu = received.pdu;
-    const auto entry = subscriber_indices.find(pdu.reference);
-    if (entry == subscriber_indices.end()) {
+    const auto index = find_subscriber(pdu.reference);
+    if (!index) {
       count_drop(drop_counts, StationDrop::not_subscribed);
       return;
     }
-    const auto result = subscribers[entry->second].handle_message(pdu, now - age, members);
+    const auto result = subscribers[*index].handle_message(pdu, now - age, members);
+    update_summary(*index);
     if (result.drop) {
       count_drop(drop_counts, *result.drop);
     } else {
@@ -137,8 +170,8 @@ struct StationLan::State {
   /// Present if the last transmission failed.
   std::optional<TimePoint> failing_since;
   std::vector<goose::Subscriber> subscribers;
-  /// By gocbRef.
-  std::map<std::string, std::size_t, std::less<>> subscriber_indices;
+  /// Parallel to subscribers.
+  std::vector<SubscriberSummary> summaries;
   std::vector<goose::CommandPublisher> publishers;
   std::vector<goose::Member> members;
   /// Reserved for the largest batch, so that the spans in messages stay valid.
@@ -209,8 +242,8 @@ bool StationLan::has_command() const {
 
 TimePoint StationLan::get_deadline() const {
   TimePoint deadline = no_deadline;
-  for (const goose::Subscriber& subscriber : state_->subscribers) {
-    deadline = std::min(deadline, subscriber.get_deadline());
+  for (const SubscriberSummary& summary : state_->summaries) {
+    deadline = std::min(deadline, summary.deadline);
   }
   for (const goose::CommandPublisher& publisher : state_->publishers) {
     deadline = std::min(deadline, publisher.get_deadline());
@@ -222,8 +255,10 @@ std::span<const StationMessage> StationLan::handle_timers(TimePoint now) {
   state_->observe_time(now);
   state_->send_due_messages(now);
   state_->messages.clear();
-  for (goose::Subscriber& subscriber : state_->subscribers) {
-    if (const auto samples = subscriber.handle_timer(now); !samples.empty()) {
+  for (std::size_t index = 0; index < state_->subscribers.size(); ++index) {
+    const auto samples = state_->subscribers[index].handle_timer(now);
+    state_->update_summary(index);
+    if (!samples.empty()) {
       state_->observe_positions(samples, now);
       state_->messages.push_back({samples});
     }
@@ -232,11 +267,11 @@ std::span<const StationMessage> StationLan::handle_timers(TimePoint now) {
 }
 
 bool StationLan::has_expired_subscription() const {
-  return std::ranges::any_of(state_->subscribers, &goose::Subscriber::is_expired);
+  return std::ranges::any_of(state_->summaries, &SubscriberSummary::is_expired);
 }
 
 bool StationLan::has_rejecting_bay() const {
-  return std::ranges::any_of(state_->subscribers, &goose::Subscriber::has_lasting_rejection);
+  return std::ranges::any_of(state_->summaries, &SubscriberSummary::has_lasting_rejection);
 }
 
 bool StationLan::has_send_failure() const {
@@ -246,8 +281,8 @@ bool StationLan::has_send_failure() const {
 
 Bytes StationLan::encode_replay_windows() const {
   std::map<std::string, goose::ReplayWindow> windows;
-  for (const auto& [reference, index] : state_->subscriber_indices) {
-    windows.emplace(reference, state_->subscribers[index].get_replay_window());
+  for (goose::Subscriber& subscriber : state_->subscribers) {
+    windows.emplace(subscriber.get_reference(), subscriber.get_replay_window());
   }
   return encode(windows);
 }
@@ -258,9 +293,8 @@ bool StationLan::restore_replay_windows(ByteView encoded) {
     return false;
   }
   for (const auto& [reference, window] : *windows) {
-    if (const auto entry = state_->subscriber_indices.find(reference);
-        entry != state_->subscriber_indices.end()) {
-      state_->subscribers[entry->second].get_replay_window().restore_ranges(window);
+    if (const auto index = state_->find_subscriber(reference)) {
+      state_->subscribers[*index].get_replay_window().restore_ranges(window);
     }
   }
   return true;

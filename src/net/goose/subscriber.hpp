@@ -28,6 +28,7 @@ class Subscriber {
   /// Handles a message whose gocbRef is the subscription's. members is scratch space.
   Result handle_message(const Pdu& pdu, TimePoint received_at, std::vector<Member>& members);
 
+  const std::string& get_reference() const { return subscription_.block.reference; }
   TimePoint get_deadline() const;
   /// Returns the last samples, marked invalid, if the subscription has just timed out.
   std::span<const PointSample> handle_timer(TimePoint now);

@@ -8,6 +8,7 @@
 
 #include "arming/ac/ac_check.hpp"
 #include "arming/local_default/compute_default.hpp"
+#include "arming/reporting/explain.hpp"
 #include "base/codec.hpp"
 #include "base/parallel_for.hpp"
 #include "benchmarks/arming/live_grid.hpp"
@@ -29,6 +30,8 @@ constexpr std::size_t disturbed_period_count = 7;
 /// From the start of a background computation to its result.
 constexpr Duration import_probe_time = 250ms;
 constexpr Duration search_time = 3s;
+/// From the snapshot of the follower to that of the leader.
+constexpr Duration follower_skew = 100ms;
 
 struct KeptArguments {
   std::string grid_file;
@@ -46,6 +49,7 @@ struct KeptArguments {
   int trip_lead_ms = 1200;
   bool compares_fresh = false;
   bool freezes_background = false;
+  bool runs_follower = false;
   int verbosity = 0;
 };
 
@@ -103,9 +107,9 @@ class KeptTablesRun {
     }
     if (is_steady_) {
       add_steady_table(*stored, computed);
-      if (const auto check = follower_.make_follower_table(inputs)) {
-        record_time("follower", [&] { check->run(1); });
-      }
+    }
+    if (period > 0 && arguments_.runs_follower) {
+      compare_with_follower(computed.details);
     }
     for (const Computation& computation : leader_.handle_leader_table(result, inputs, now)) {
       start_background(computation, now);
@@ -183,6 +187,11 @@ class KeptTablesRun {
       }
       is_disturbed |= period >= trip[0] && period < trip[0] + disturbed_period_count;
     }
+    if (arguments_.runs_follower) {
+      grid_.advance_to(now - follower_skew);
+      follower_snapshot_ =
+          std::make_shared<const GridSnapshot>(grid_.take_snapshot(previous_.details.zone_drifts));
+    }
     grid_.advance_to(now);
     return is_disturbed;
   }
@@ -197,6 +206,19 @@ class KeptTablesRun {
         period, snapshot.frequency_hz, changes.total_mw, changes.new_mw, changes.changed_count,
         computed.details.verified_case_count, computed.details.alarmed_cases.size(),
         computed.details.base_overloads.size());
+  }
+
+  /// A controller checks only every few tables of a large grid, whereas this checks each.
+  void compare_with_follower(const TableDetails& details) {
+    std::optional<Computation> check;
+    while (!check) {
+      check = follower_.make_follower_table({follower_snapshot_, history_});
+    }
+    ComputationResult result;
+    record_time("follower", [&] { result = check->run(1); });
+    if (const auto difference = compare_tables(details, *result.details)) {
+      fmt::print("disagreement: {}\n", *difference);
+    }
   }
 
   void add_steady_table(const StoredTable& stored, const ComputedTable& computed) {
@@ -279,6 +301,7 @@ class KeptTablesRun {
   History history_;
   TableCalculator leader_{model_};
   TableCalculator follower_{model_};
+  std::shared_ptr<const GridSnapshot> follower_snapshot_;
   std::multimap<TimePoint, ComputationResult> background_;
   bool is_steady_ = false;
   bool starts_background_ = true;
@@ -318,6 +341,8 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   app.add_flag("--freeze-background", arguments.freezes_background,
                "Starts no background computation after the warm-up");
+  app.add_flag("--follower", arguments.runs_follower,
+               "Compares each table with a follower's, and prints each disagreement");
   app.add_option("--trip", arguments.trips,
                  "PERIOD,CONTINGENCY...: a loss before that period. The elements return two "
                  "periods later, and the feeders four")

@@ -176,6 +176,32 @@ TEST_F(ComputeTable, FollowerToleratesDriftButNotAWrongTable) {
               testing::HasSubstr("contingency 0 "));
 }
 
+TEST_F(ComputeTable, FollowerAcceptsAnotherPlanForTheSameState) {
+  const ComputedTable own = compute({.includes_combinations = false});
+  const ContingencyId line = find_largest_line(own);
+  const ContingencyDetails& single = own.details.contingencies[line];
+  // As a guard of the AC check, which the table does not publish.
+  AcCorrections corrections;
+  corrections.requirements.resize(model.contingencies.size());
+  corrections.requirements[line] = {
+      {std::vector<float>(model.buses.size(), 1), 1.5 * single.required_mw + single.flow_mw / 5}};
+  strengthen_frequency_response();
+  const TableDetails leader = compute({.ac_corrections = &corrections}).details;
+  ASSERT_GT(leader.contingencies[line].required_mw, 1.4 * single.required_mw);
+  snapshot = make_nominal_snapshot(model, 1.002);
+  EXPECT_EQ(compare_tables(leader, compute({.includes_combinations = false}).details),
+            std::nullopt);
+}
+
+TEST_F(ComputeTable, FollowerRejectsTheTableOfALeaderWithHigherRatings) {
+  const TableDetails own = compute({.includes_combinations = false}).details;
+  for (Branch& branch : model.branches) {
+    branch.emergency_rating_mw *= 3;
+  }
+  EXPECT_THAT(compare_tables(compute().details, own).value_or(""),
+              testing::HasSubstr("requires 0.0 MW in the leader's table"));
+}
+
 TEST_F(ComputeTable, ExplanationNamesTheConstraint) {
   const ComputedTable computed = compute();
   const ContingencyId line = find_largest_line(computed);

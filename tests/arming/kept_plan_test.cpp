@@ -204,7 +204,13 @@ TEST_F(KeptPlanTest, AnotherControllerContinuesTheEntriesOfATable) {
   drift_loads();
   const ComputedTable second = compute_next();
   EXPECT_LT(sum_new_mw(first, second), sum_new_mw(first, compute()) / 2);
-  EXPECT_FALSE(compare_tables(second.details, compute().details));
+  const ComputedTable fresh = compute();
+  for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
+    const ContingencyDetails& kept = second.details.contingencies[id];
+    const float fresh_mw = fresh.details.contingencies[id].required_mw;
+    EXPECT_NEAR(kept.required_mw, fresh_mw,
+                0.2 * std::max(kept.required_mw, fresh_mw) + 0.1 * kept.flow_mw);
+  }
 }
 
 TEST_F(KeptPlanTest, PairsThatWereInsecureAreSecuredAgainOnceTheLoadHasFallen) {

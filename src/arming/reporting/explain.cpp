@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <numeric>
 
 #include "arming/analysis/entry_physics.hpp"
 #include "arming/analysis/export_losses.hpp"
@@ -21,6 +22,30 @@ constexpr double balance_tolerance = 0.005;
 /// fraction of the element's flow.
 constexpr double required_tolerance = 0.2;
 constexpr double flow_tolerance = 0.1;
+/// From the skew of their snapshots, two controllers' values of one power may differ by this
+/// fraction, plus a mean feeder's load.
+constexpr double input_tolerance = 0.02;
+
+/// Whether only skew separates the states that the two tables are for.
+bool has_same_inputs(const TableDetails& first, const TableDetails& second) {
+  const double mean_load_mw =
+      std::reduce(first.zone_sheddable_mw.begin(), first.zone_sheddable_mw.end(), 0.0) /
+      double(std::max<std::size_t>(1, first.feeder_kw.size()));
+  const auto is_close = [&](double first_mw, double second_mw) {
+    return std::abs(first_mw - second_mw) <=
+           input_tolerance * std::max(std::abs(first_mw), std::abs(second_mw)) + mean_load_mw;
+  };
+  const auto convert_to_mw = [](std::int32_t load_kw) { return load_kw / 1000.0; };
+  return first.open_branches == second.open_branches &&
+         first.open_generators == second.open_generators &&
+         is_close(first.balance_headroom_mw, second.balance_headroom_mw) &&
+         std::ranges::equal(first.generator_mw, second.generator_mw, is_close) &&
+         std::ranges::equal(first.zone_sheddable_mw, second.zone_sheddable_mw, is_close) &&
+         std::ranges::equal(first.feeder_kw, second.feeder_kw, is_close, convert_to_mw,
+                            convert_to_mw) &&
+         std::ranges::equal(first.contingencies, second.contingencies, is_close,
+                            &ContingencyDetails::flow_mw, &ContingencyDetails::flow_mw);
+}
 
 std::string describe_constraint(const GridModel& model, const ConstraintDetails& constraint,
                                 bool is_ac_corrected) {
@@ -218,6 +243,10 @@ std::optional<std::string> compare_tables(const TableDetails& leader, const Tabl
     return fmt::format("the leader's table has {} contingencies, this controller's has {}",
                        leader.contingencies.size(), own.contingencies.size());
   }
+  // One state has many valid plans: the leader's depends on its earlier tables, its searches and
+  // its AC check. Only whether a contingency needs any action is the same in all of them.
+  const bool has_same_state = has_same_inputs(leader, own);
+  const bool has_same_limits = leader.ac.branch_limits_mw == own.ac.branch_limits_mw;
   std::optional<std::string> description;
   double largest_excess_mw = 0;
   for (ContingencyId id = 0; id < own.contingencies.size(); ++id) {
@@ -229,7 +258,8 @@ std::optional<std::string> compare_tables(const TableDetails& leader, const Tabl
     // Only the leader runs the AC check, and searches for other units.
     const bool has_same_units = std::abs(theirs.unit_mw - ours.unit_mw) <=
                                 required_tolerance * std::max(theirs.unit_mw, ours.unit_mw);
-    if (excess_mw > largest_excess_mw && has_same_units &&
+    const bool lacks_action = has_same_limits && theirs.required_mw == 0 && theirs.unit_mw == 0;
+    if (excess_mw > largest_excess_mw && has_same_units && (!has_same_state || lacks_action) &&
         !leader.ac.get_finding(id).is_corrected) {
       largest_excess_mw = excess_mw;
       description = fmt::format(

@@ -78,7 +78,8 @@ EntryExplanation explain_entry(const GridModel& model, const ComputedTable& comp
                                double manual_shed_mw = 0);
 
 /// A follower's check of the leader's table against its own. Returns a description of the
-/// largest difference between single entries if it is beyond what telemetry skew explains.
+/// largest difference between single entries that neither telemetry skew nor the choice of another
+/// plan explains.
 std::optional<std::string> compare_tables(const TableDetails& leader, const TableDetails& own);
 
 }  // namespace ras

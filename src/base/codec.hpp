@@ -43,7 +43,15 @@ std::size_t count_encoded_fields(const T& value) {
 
 struct ByteWriter {
   Bytes& bytes;
-  void write(const char* data, std::size_t size) { bytes.insert(bytes.end(), data, data + size); }
+  /// Most writes are of one byte. A range of char would be converted byte by byte, not copied.
+  void write(const char* data, std::size_t size) {
+    const auto* const first = reinterpret_cast<const std::uint8_t*>(data);
+    if (size == 1) {
+      bytes.push_back(*first);
+    } else {
+      bytes.insert(bytes.end(), first, first + size);
+    }
+  }
 };
 
 }  // namespace ras::codec

@@ -80,7 +80,6 @@ void add_nearest_triples(ContingencyId center, const std::vector<ContingencyId>&
 
 std::vector<ContingencySet> list_close_triples(const GridModel& model, const OutageModel& outages,
                                                const std::vector<ContingencyId>& participants,
-                                               const std::vector<ContingencySet>& dependent_pairs,
                                                std::size_t thread_count) {
   const Eigen::SparseMatrix<float> influences =
       compute_influences(outages, std::ssize(model.contingencies));
@@ -102,9 +101,7 @@ std::vector<ContingencySet> list_close_triples(const GridModel& model, const Out
     const std::vector<int> hop_counts = count_hops(adjacent_buses, get_ends(model, center));
     const auto get_hop_distance = [&](ContingencyId id) {
       const auto [from_bus, to_bus] = get_ends(model, id);
-      return std::ranges::binary_search(dependent_pairs, ContingencySet{center, id})
-                 ? std::optional<float>(hop_counts[from_bus] + hop_counts[to_bus])
-                 : std::nullopt;
+      return std::optional<float>(hop_counts[from_bus] + hop_counts[to_bus]);
     };
     add_nearest_triples(center, participants, get_hop_distance, center_triples[index]);
   });

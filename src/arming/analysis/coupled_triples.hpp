@@ -6,11 +6,9 @@ namespace ras {
 
 /// The triples of participants in which two members are among the nearest to the third, by either
 /// of two measures: how alike their flow changes are, or how few branches lie between their
-/// elements. The second measure counts only for dependent_pairs, which is in ascending order, as
-/// the result is.
+/// elements. The result is in ascending order.
 std::vector<ContingencySet> list_close_triples(const GridModel& model, const OutageModel& outages,
                                                const std::vector<ContingencyId>& participants,
-                                               const std::vector<ContingencySet>& dependent_pairs,
                                                std::size_t thread_count);
 
 /// The triples of the largest losses of supply that need a shed for the balance. Such a triple can

@@ -1,144 +1,357 @@
 #include "arming/analysis/pair_filter.hpp"
 
+#include "arming/analysis/single_exposure.hpp"
 #include "base/parallel_for.hpp"
+#include "base/vectorized.hpp"
 
 namespace ras {
 namespace {
 
-/// A pair with a larger bound on its interaction gets a full power flow. As a fraction of a limit.
-constexpr float max_independent_interaction = 0.01F;
-/// Of the singles. A pair of one that lacks a common feeder is dependent.
-constexpr double min_common_share = 0.8;
+constexpr int partner_count = 16;
+/// One value, or one bit, for each partner of a block.
+using PartnerValues = Eigen::Array<float, partner_count, 1>;
+using PartnerMask = std::uint16_t;
+
+/// A smaller determinant of the coupling amplifies the rounding of floats.
+constexpr float min_superposed_determinant = 0.02F;
+
+PartnerValues expand_mask(PartnerMask mask) {
+  return PartnerValues::NullaryExpr([mask](Eigen::Index lane) { return float(mask >> lane & 1); });
+}
+
+/// The partners' values of one row of a flow vector. See SingleExposure.
+struct PartnerRow {
+  PartnerValues changes;
+  PartnerValues added_margins;
+  PartnerValues transfer_effects;
+};
+
+/// What the rows of a single need of its pair with each partner.
+struct PairTerms {
+  /// From the transfers of the singles alone.
+  PartnerValues own_changes_mw;
+  PartnerValues partner_changes_mw;
+  /// What the margins of the transfers can gain: the single's on its exact margin, and the
+  /// partner's on its SingleTotals::element_margin_mw.
+  PartnerValues own_margins_mw;
+  PartnerValues partner_margins_mw;
+  PartnerValues imbalance_changes_mw;
+  /// Of ExposedRow::min_change_mw: the rows up to this are exposed.
+  PartnerValues exposures_mw;
+  PartnerValues determinants;
+};
+
+/// Checks every single against partner_count consecutive contingencies, whose vectors then stay in
+/// the cache. Holds scratch space, so each thread needs its own.
+class PartnerBlock {
+ public:
+  /// rows are those that any single lists, and the element rows.
+  PartnerBlock(const DraftTable& table, std::span<const SingleExposure> singles,
+               std::span<const std::uint32_t> rows)
+      : table_(table), outages_(table.get_outages()), singles_(singles), used_rows_(rows) {}
+
+  void load_partners(ContingencyId first) {
+    first_ = first;
+    count_ = std::min<Eigen::Index>(partner_count, std::ssize(singles_) - first);
+    rows_.resize(outages_.get_intact_flows().size());
+    rank_masks_.assign(table_.get_order().feeders.size(), 0);
+    unit_masks_.assign(table_.get_common().units.size(), 0);
+    usable_ = 0;
+    for (int lane = 0; lane < partner_count; ++lane) {
+      load_partner(lane);
+    }
+  }
+
+  /// The partners with which each row that the single exposes is secure.
+  PartnerMask check_single(ContingencyId id) {
+    const SingleExposure& single = singles_[id];
+    PartnerMask partners = single.can_superpose ? exclude_unit_conflicts(single) : 0;
+    if (partners == 0) {
+      return 0;
+    }
+    list_shared_loads(single);
+    const PairTerms terms = compute_pair_terms(id);
+    float max_exposure_mw = 0;
+    for (int lane = 0; lane < partner_count; ++lane) {
+      if (!(std::abs(terms.determinants[lane]) >= min_superposed_determinant &&
+            terms.exposures_mw[lane] <= single.max_change_mw)) {
+        partners &= ~(1U << lane);
+      } else if ((partners >> lane & 1) != 0) {
+        max_exposure_mw = std::max(max_exposure_mw, terms.exposures_mw[lane]);
+      }
+    }
+    return partners & ~find_overloads(single, terms, max_exposure_mw);
+  }
+
+ private:
+  struct SharedLoad {
+    /// Into SingleExposure::buses.
+    Eigen::Index bus_index = 0;
+    PartnerValues loads_mw;
+  };
+
+  void load_partner(int lane) {
+    static const SingleExposure absent;
+    const SingleExposure& partner = lane < count_ ? singles_[first_ + lane] : absent;
+    net_losses_mw_[lane] = partner.totals.net_loss_mw;
+    deficits_mw_[lane] = partner.totals.deficit_mw;
+    unit_shares_[lane] = partner.totals.unit_share;
+    element_margins_mw_[lane] = partner.totals.element_margin_mw;
+    element_slopes_[lane] = partner.totals.element_slope;
+    unit_outputs_kw_.at(lane) = partner.totals.unit_output_kw;
+    has_units_.at(lane) = !partner.units.empty();
+    element_added_margins_mw_[lane] = 0;
+    if (!partner.can_superpose) {
+      for (const std::uint32_t row : used_rows_) {
+        auto& [changes, added_margins, transfer_effects] = rows_[row];
+        changes[lane] = added_margins[lane] = transfer_effects[lane] = 0;
+      }
+      return;
+    }
+    const auto column = outages_.get_outage_columns().col(first_ + lane);
+    for (const std::uint32_t row : used_rows_) {
+      rows_[row].changes[lane] = partner.changes[row];
+      rows_[row].added_margins[lane] = partner.added_margins[row];
+      rows_[row].transfer_effects[lane] = column[row];
+    }
+    element_added_margins_mw_[lane] = partner.added_margins[get_first_element_row() + lane];
+    const auto bit = static_cast<PartnerMask>(1U << lane);
+    usable_ |= bit;
+    std::ranges::for_each(partner.ranks, [&](Rank rank) { rank_masks_[rank] |= bit; });
+    std::ranges::for_each(partner.units, [&](std::uint32_t unit) { unit_masks_[unit] |= bit; });
+  }
+
+  Eigen::Index get_first_element_row() const { return outages_.get_element_row(first_); }
+
+  /// The partners' element rows of a flow vector.
+  PartnerValues read_element_rows(const float* values) const {
+    values += get_first_element_row();
+    if (count_ == partner_count) {
+      return PartnerValues::Map(values);
+    }
+    PartnerValues padded = PartnerValues::Zero();
+    std::copy_n(values, count_, padded.data());
+    return padded;
+  }
+
+  /// The usable partners that neither trip nor lose one of the single's units, and stay within the
+  /// cap on generation with it.
+  PartnerMask exclude_unit_conflicts(const SingleExposure& single) const {
+    PartnerMask partners = usable_;
+    const auto exclude_partner = [&](ContingencyId id) {
+      partners &= id - first_ < partner_count ? ~(1U << (id - first_)) : ~0U;
+    };
+    for (const std::uint32_t index : single.units) {
+      const AvailableUnit& unit = outages_.get_unit_trips()->get_units()[index];
+      partners &= ~unit_masks_[index];
+      std::ranges::for_each(unit.radial_lines, exclude_partner);
+      if (unit.contingency) {
+        exclude_partner(*unit.contingency);
+      }
+    }
+    for (int lane = 0; lane < partner_count && !single.units.empty(); ++lane) {
+      if (single.totals.unit_output_kw + unit_outputs_kw_.at(lane) >
+          outages_.get_unit_trips()->get_limits().cap_kw) {
+        exclude_partner(first_ + lane);
+      }
+    }
+    return partners;
+  }
+
+  void list_shared_loads(const SingleExposure& single) {
+    shared_loads_.clear();
+    auto rank = single.ranks.begin();
+    for (Eigen::Index index = 0; index < std::ssize(single.buses); ++index) {
+      for (const auto end = rank + std::ptrdiff_t(single.buses[index].rank_count); rank != end;
+           ++rank) {
+        if (rank_masks_[*rank] == 0) {
+          continue;
+        }
+        if (shared_loads_.empty() || shared_loads_.back().bus_index != index) {
+          shared_loads_.push_back({index, PartnerValues::Zero()});
+        }
+        shared_loads_.back().loads_mw +=
+            table_.get_order().feeders[*rank].load_mw * expand_mask(rank_masks_[*rank]);
+      }
+    }
+  }
+
+  /// The argument of the governors' response in Outage::compute_margin.
+  PartnerValues compute_imbalances_mw(const SingleExposure& single) const {
+    PartnerValues net_losses_mw = net_losses_mw_ + single.totals.net_loss_mw;
+    for (const SharedLoad& shared : shared_loads_) {
+      net_losses_mw += shared.loads_mw;
+    }
+    PartnerValues imbalances_mw = (deficits_mw_ + single.totals.deficit_mw)
+                                      .min(outages_.get_capacity_effect().get_max_deficit_mw());
+    for (int lane = 0; lane < partner_count; ++lane) {
+      if (has_units_.at(lane) || !single.units.empty()) {
+        imbalances_mw[lane] = outages_.get_unit_effects().scale_imbalance_mw(
+            net_losses_mw[lane], unit_shares_[lane] + single.totals.unit_share);
+      }
+    }
+    return imbalances_mw;
+  }
+
+  PairTerms compute_pair_terms(ContingencyId id) const {
+    const SingleExposure& single = singles_[id];
+    const std::uint32_t own_row = outages_.get_element_row(id);
+    const PartnerRow& element = rows_[own_row];
+    // What each member's single does to the other's element, and each transfer to the other.
+    PartnerValues own_flows_mw = element.changes;
+    PartnerValues partner_flows_mw = read_element_rows(single.changes.data());
+    for (const auto& [bus_index, loads_mw] : shared_loads_) {
+      const float* const column = single.buses[bus_index].column;
+      own_flows_mw -= loads_mw * column[own_row];
+      partner_flows_mw -= loads_mw * read_element_rows(column);
+    }
+    const PartnerValues& own_couplings = element.transfer_effects;
+    const PartnerValues partner_couplings =
+        read_element_rows(outages_.get_outage_columns().col(id).data());
+    PairTerms terms{.determinants = 1 - own_couplings * partner_couplings};
+    const PartnerValues inverses = terms.determinants.inverse();
+    terms.own_changes_mw = (own_flows_mw + own_couplings * partner_flows_mw) * inverses;
+    terms.partner_changes_mw = (partner_flows_mw + partner_couplings * own_flows_mw) * inverses;
+
+    // As Outage::compute_margin_weights.
+    const PartnerValues imbalances_mw = compute_imbalances_mw(single);
+    const PartnerValues own_drifts_mw = single.totals.element_margin_mw +
+                                        single.added_margins[own_row] + element.added_margins +
+                                        imbalances_mw.max(0) * single.totals.element_slope;
+    const PartnerValues partner_drifts_mw = element_margins_mw_ + element_added_margins_mw_ +
+                                            read_element_rows(single.added_margins.data()) +
+                                            imbalances_mw.max(0) * element_slopes_;
+    const PartnerValues partner_margins_mw =
+        (partner_drifts_mw + partner_couplings.abs() * own_drifts_mw) * inverses.abs();
+    const PartnerValues coupled_margins_mw = own_couplings.abs() * partner_margins_mw;
+    terms.imbalance_changes_mw = (imbalances_mw - single.imbalance_mw).abs();
+    terms.own_margins_mw = element.added_margins + coupled_margins_mw +
+                           terms.imbalance_changes_mw * single.element_margin_slope;
+    terms.partner_margins_mw = partner_margins_mw - element_margins_mw_;
+    terms.exposures_mw = terms.own_changes_mw.abs() + own_drifts_mw + coupled_margins_mw -
+                         single.totals.element_margin_mw;
+    return terms;
+  }
+
+  /// A row that both members list is left to the one that adds more to its margin, since the bound
+  /// is exact for that member.
+  PartnerMask find_overloads(const SingleExposure& single, const PairTerms& terms,
+                             float max_exposure_mw) const {
+    return run_vectorized([&] {
+      std::array<std::uint32_t, partner_count> failures{};
+      const float* bus_effects = single.bus_effects.data();
+      for (const ExposedRow& exposed : single.rows) {
+        if (exposed.min_change_mw > max_exposure_mw) {
+          break;
+        }
+        const PartnerRow& row = rows_[exposed.row];
+        std::array<float, partner_count> shared_effects{};
+        for (const SharedLoad& shared : shared_loads_) {
+          const float effect = bus_effects[shared.bus_index];
+#pragma omp simd
+          for (int lane = 0; lane < partner_count; ++lane) {
+            shared_effects[lane] += effect * shared.loads_mw[lane];
+          }
+        }
+        bus_effects += single.bus_effects.rows();
+#pragma omp simd
+        for (int lane = 0; lane < partner_count; ++lane) {
+          const float flow = exposed.flow + row.changes[lane] - shared_effects[lane] +
+                             exposed.transfer_effect * terms.own_changes_mw[lane] +
+                             row.transfer_effects[lane] * terms.partner_changes_mw[lane];
+          const float margin =
+              std::abs(row.added_margins[lane]) +
+              std::abs(exposed.transfer_effect) * terms.own_margins_mw[lane] +
+              std::abs(row.transfer_effects[lane]) * terms.partner_margins_mw[lane] +
+              exposed.margin_slope * terms.imbalance_changes_mw[lane];
+          // Masks and not conditions, so that the loop is vectorized. A NaN fails.
+          failures[lane] |= (-row.added_margins[lane] > exposed.added_margin ? 0U : 1U) &
+                            ((flow + margin <= exposed.max_flow ? 0U : 1U) |
+                             (flow - margin >= exposed.min_flow ? 0U : 1U));
+        }
+      }
+      PartnerMask partners = 0;
+      for (int lane = 0; lane < partner_count; ++lane) {
+        partners |= failures[lane] << lane;
+      }
+      return partners;
+    });
+  }
+
+  const DraftTable& table_;
+  const OutageModel& outages_;
+  std::span<const SingleExposure> singles_;
+  std::span<const std::uint32_t> used_rows_;
+  ContingencyId first_ = 0;
+  Eigen::Index count_ = 0;
+  /// The partners that can superpose.
+  PartnerMask usable_ = 0;
+  /// By row of a flow vector. Only used_rows_ are set.
+  std::vector<PartnerRow> rows_;
+  /// By rank, and by unit: the partners whose entries have it.
+  std::vector<PartnerMask> rank_masks_;
+  std::vector<PartnerMask> unit_masks_;
+  /// The partners' SingleTotals.
+  PartnerValues net_losses_mw_ = PartnerValues::Zero();
+  PartnerValues deficits_mw_ = PartnerValues::Zero();
+  PartnerValues unit_shares_ = PartnerValues::Zero();
+  PartnerValues element_margins_mw_ = PartnerValues::Zero();
+  PartnerValues element_slopes_ = PartnerValues::Zero();
+  std::array<std::uint64_t, partner_count> unit_outputs_kw_{};
+  std::array<bool, partner_count> has_units_{};
+  /// Each partner's added margin on its own element row.
+  PartnerValues element_added_margins_mw_ = PartnerValues::Zero();
+  /// Of the present single.
+  std::vector<SharedLoad> shared_loads_;
+};
+
+std::vector<std::uint32_t> list_used_rows(const OutageModel& outages,
+                                          std::span<const SingleExposure> singles) {
+  std::vector<std::uint8_t> is_exposed(outages.get_monitored_count());
+  for (const SingleExposure& single : singles) {
+    std::ranges::for_each(single.rows, [&](const ExposedRow& item) { is_exposed[item.row] = 1; });
+  }
+  std::vector<std::uint32_t> rows;
+  for (std::uint32_t row = 0; row < outages.get_intact_flows().size(); ++row) {
+    if (row >= is_exposed.size() || is_exposed[row] != 0) {
+      rows.push_back(row);
+    }
+  }
+  return rows;
+}
 
 }  // namespace
 
-PairFilter::PairFilter(const DraftTable& table, const std::vector<ContingencyId>& participants,
+PairFilter::PairFilter(const DraftTable& table, std::span<const ContingencyId> participants,
                        std::size_t thread_count)
-    : table_(table), common_shed_(table.get_outages(), table.get_order()), views_{{true}} {
-  find_common_shed(participants);
-  if (!table.get_outages().has_unit_gains()) {
-    views_.push_back({false});
-  }
-  for (View& view : views_) {
-    view.singles.resize(table.get_singles().size());
+    : table_(table) {
+  const Eigen::Index count = std::ssize(table.get_singles());
+  secure_partners_.setConstant(count, (count + partner_count - 1) / partner_count, UINT16_MAX);
+  for (const bool applies_gains : {true, false}) {
+    std::vector<SingleExposure> singles(count);
     run_parallel_for(participants.size(), thread_count, [&](std::size_t index) {
-      view.singles[participants[index]] = describe_single(participants[index], view.applies_gains);
+      singles[participants[index]] = describe_exposure(table, participants[index], applies_gains);
     });
-  }
-}
-
-void PairFilter::find_common_shed(const std::vector<ContingencyId>& participants) {
-  const OutageModel& outages = table_.get_outages();
-  std::vector<std::size_t> counts(table_.get_order().feeders.size());
-  for (const ContingencyId id : participants) {
-    for (const Rank rank : table_.get_singles()[id].shed.members.list_ranks()) {
-      ++counts[rank];
+    const std::vector<std::uint32_t> rows = list_used_rows(table.get_outages(), singles);
+    run_parallel_for(secure_partners_.cols(), thread_count,
+                     [&, block = PartnerBlock(table, singles, rows)](Eigen::Index index) mutable {
+                       block.load_partners(index * partner_count);
+                       for (ContingencyId id = 0; id < count; ++id) {
+                         secure_partners_(id, index) &= block.check_single(id);
+                       }
+                     });
+    if (table.get_outages().has_unit_gains()) {
+      break;
     }
   }
-  std::vector<Rank> ranks;
-  for (Rank rank = 0; rank < counts.size(); ++rank) {
-    if (double(counts[rank]) >= min_common_share * double(participants.size())) {
-      ranks.push_back(rank);
-    }
-  }
-  common_shed_.add_feeders(outages, table_.get_order(), ranks);
-  Outage(outages, {}).compute_flows(common_shed_.effect, base_flows_);
-  std::vector<ShedLoad> loads;
-  table_.get_order().list_shed_loads(common_shed_.members, loads);
-  base_added_margins_ = outages.get_exposure().compute_max_margin_changes(loads);
-}
-
-PairFilter::Single PairFilter::describe_single(ContingencyId contingency,
-                                               bool applies_gains) const {
-  const OutageModel& outages = table_.get_outages();
-  const FlowVector& effect = table_.get_singles()[contingency].shed.effect;
-  const Outage outage(outages, {contingency}, applies_gains);
-  if (!outage.get_units().empty()) {
-    return {};
-  }
-  Single single{.max_effect = outages.compute_max_effect(contingency)};
-  outage.compute_flows(effect, single.flows);
-  single.transfer_mw = outage.compute_transfers(effect)[0];
-  std::vector<ShedLoad> loads;
-  std::vector<ShedLoad> own_loads;
-  single.own_members = table_.get_singles()[contingency].shed.members;
-  table_.get_order().list_shed_loads(single.own_members, loads);
-  single.can_superpose = common_shed_.members.count_shared(single.own_members) ==
-                         common_shed_.members.count_shared(common_shed_.members);
-  single.own_members.erase_all(common_shed_.members);
-  table_.get_order().list_shed_loads(single.own_members, own_loads);
-  const DriftExposure& exposure = outages.get_exposure();
-  single.transfer_drift_mw = outages.compute_power_drift_mw(contingency, loads);
-  single.added_margins =
-      exposure.compute_max_margin_changes(own_loads) +
-      single.transfer_drift_mw * outages.get_outage_columns().col(contingency).cwiseAbs();
-  if (const float deficit_mw = outages.compute_deficit_mw({contingency}); deficit_mw > 0) {
-    single.added_margins += deficit_mw * outages.get_capacity_effect().get_slope_magnitudes();
-  }
-  // A superposed flow is the mean of 2 * flow - base over the two singles.
-  for (std::uint32_t row = 0; row < outages.get_monitored_count(); ++row) {
-    const float max_margin =
-        outages.get_base_margin(row) + base_added_margins_[row] + 2 * single.added_margins[row];
-    if (std::abs(2 * single.flows[row] - base_flows_[row]) + max_margin >
-        1 - max_independent_interaction) {
-      single.exposed_flows.push_back({row, outage.compute_margin(row, loads)});
-    }
-  }
-  return single;
-}
-
-bool PairFilter::has_disjoint_union_entry(const ContingencySet& pair) const {
-  const auto& singles = views_.front().singles;
-  return singles[pair[0]].can_superpose && singles[pair[1]].can_superpose &&
-         !singles[pair[0]].own_members.intersects(singles[pair[1]].own_members) &&
-         table_.compute_balance_depth(pair) == 0;
-}
-
-double PairFilter::compute_max_interaction(const View& view, const Outage& outage,
-                                           const ContingencySet& pair) const {
-  const OutageModel& outages = table_.get_outages();
-  const Single& first = view.singles[pair[0]];
-  const Single& second = view.singles[pair[1]];
-  const auto effect = table_.get_singles()[pair[0]].shed.effect +
-                      table_.get_singles()[pair[1]].shed.effect - common_shed_.effect;
-  const Eigen::Vector2d max_effects(first.max_effect, second.max_effect);
-  const Eigen::Vector2d changes_mw = outage.compute_transfers(effect).head<2>() -
-                                     Eigen::Vector2d(first.transfer_mw, second.transfer_mw);
-  const double max_interaction = max_effects.dot(changes_mw.cwiseAbs());
-  // The change of the transfers is the inverse coupling times each single's effect on the other
-  // element, and that effect drifts too.
-  const Eigen::Vector2d drifts_mw(second.added_margins[outages.get_element_row(pair[0])],
-                                  first.added_margins[outages.get_element_row(pair[1])]);
-  return max_interaction +
-         max_effects.dot(outage.get_inverse_coupling().topLeftCorner<2, 2>().cwiseAbs() *
-                         drifts_mw);
-}
-
-bool PairFilter::is_secure_by_superposition(const View& view, const ContingencySet& pair) const {
-  const OutageModel& outages = table_.get_outages();
-  const Outage outage(outages, pair, view.applies_gains);
-  if (outage.splits_grid()) {
-    return false;
-  }
-  const double max_interaction = compute_max_interaction(view, outage, pair);
-  const auto is_within_limits = [&](const Single& single, const Single& other) {
-    return std::ranges::all_of(single.exposed_flows, [&](const ExposedFlow& exposed) {
-      const std::uint32_t index = exposed.index;
-      const float flow = single.flows[index] + other.flows[index] - base_flows_[index];
-      const float margin = exposed.margin + other.added_margins[index];
-      return std::abs(flow) + margin + max_interaction <= 1;
-    });
-  };
-  const Single& first = view.singles[pair[0]];
-  const Single& second = view.singles[pair[1]];
-  return max_interaction <= max_independent_interaction && is_within_limits(first, second) &&
-         is_within_limits(second, first);
 }
 
 bool PairFilter::is_independent(const ContingencySet& pair) const {
-  return has_disjoint_union_entry(pair) && std::ranges::all_of(views_, [&](const View& view) {
-           return is_secure_by_superposition(view, pair);
-         });
+  const auto is_secure_with = [&](ContingencyId id, ContingencyId partner) {
+    return (secure_partners_(id, partner / partner_count) >> partner % partner_count & 1) != 0;
+  };
+  return is_secure_with(pair[0], pair[1]) && is_secure_with(pair[1], pair[0]) &&
+         table_.compute_balance_depth(pair) == 0;
 }
 
 }  // namespace ras

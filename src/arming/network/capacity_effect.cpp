@@ -72,4 +72,13 @@ float CapacityEffect::compute_move_mw(std::uint32_t generator, float deficit_mw)
              : interpolate_column(moves_mw_, generator, deficit_mw);
 }
 
+float CapacityEffect::compute_max_move_slope(std::uint32_t generator) const {
+  if (max_deficit_mw_ == 0) {
+    return 0;
+  }
+  const auto moves_mw = moves_mw_.col(generator);
+  return (moves_mw.tail<segment_count>() - moves_mw.head<segment_count>()).abs().maxCoeff() *
+         (segment_count / max_deficit_mw_);
+}
+
 }  // namespace ras

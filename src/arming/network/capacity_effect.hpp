@@ -26,6 +26,11 @@ class CapacityEffect {
   const FlowVector& get_min_slopes() const { return min_slopes_; }
   const FlowVector& get_max_slopes() const { return max_slopes_; }
   const FlowVector& get_slope_magnitudes() const { return slope_magnitudes_; }
+  float get_slope_magnitude(std::uint32_t row) const {
+    return max_deficit_mw_ > 0 ? slope_magnitudes_[row] : 0;
+  }
+  /// Bounds the change of compute_move_mw for each MW of deficit.
+  float compute_max_move_slope(std::uint32_t generator) const;
 
  private:
   static constexpr int segment_count = 7;

@@ -1,7 +1,6 @@
 #include "arming/network/drift_exposure.hpp"
 
 #include <cmath>
-#include <map>
 #include <numeric>
 
 #include "arming/estimation/drift_meter.hpp"
@@ -167,21 +166,6 @@ float DriftExposure::compute_margin(const RowSum& sum, std::span<const ShedLoad>
     feeder_norm += std::abs(sum.weights[index]) * feeder_norms_[sum.rows[index]];
   }
   return compute_max_change(changes, feeder_norm);
-}
-
-FlowVector DriftExposure::compute_max_margin_changes(std::span<const ShedLoad> shed) const {
-  std::map<ZoneId, std::vector<BusInjection>> zone_injections;
-  for (const auto [bus, zone, load_mw] : shed) {
-    zone_injections[zone].push_back({bus, zone_drifts_[zone] * load_mw});
-  }
-  FlowVector changes = FlowVector::Zero(feeder_norms_.size());
-  FlowVector effect = changes;
-  for (const auto& [zone, injections] : zone_injections) {
-    effect.setZero();
-    sensitivities_.add_recurring_effect(injections, effect);
-    changes += effect.cwiseAbs();
-  }
-  return changes;
 }
 
 void DriftExposure::scale_row(std::uint32_t row, float factor) {

@@ -55,8 +55,6 @@ class DriftExposure {
   /// are tripped, and so no longer follow the load.
   float compute_margin(const RowSum& sum, std::span<const ShedLoad> shed,
                        float unit_effect = 0) const;
-  /// By row, with no outage: an upper bound on how much the shed changes its margin.
-  FlowVector compute_max_margin_changes(std::span<const ShedLoad> shed) const;
 
   /// Must accompany ShedSensitivities::scale_row.
   void scale_row(std::uint32_t row, float factor);

@@ -101,7 +101,7 @@ Outage::MarginWeights Outage::compute_margin_weights() const {
     const auto row = static_cast<std::uint32_t>(get_element_row(member));
     drifts_mw += inverse_coupling_.col(Eigen::Index(member)).cast<float>().cwiseAbs() *
                  (max_margins[row] + model_->bound_capacity_effect(row, deficit_mw) +
-                  model_->unit_effects_.bound_error(units_, {{row, row, row, row}, {1}}));
+                  model_->unit_effects_.bound_error(units_, row));
   }
   return {drifts_mw, deficit_mw};
 }

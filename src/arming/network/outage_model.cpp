@@ -150,14 +150,6 @@ OutageModel::OutageModel(const GridModel& model, const PowerFlow& power_flow,
   }
 }
 
-float OutageModel::compute_max_effect(ContingencyId contingency) const {
-  FlowVector effects = outage_columns_.col(contingency).head(std::ssize(monitored_));
-  for (const std::uint32_t row : own_rows_[contingency]) {
-    effects[row] = 0;
-  }
-  return effects.lpNorm<Eigen::Infinity>();
-}
-
 std::vector<ContingencyId> OutageModel::list_own_contingencies(std::uint32_t row) const {
   std::vector<ContingencyId> contingencies;
   for (ContingencyId id = 0; id < own_rows_.size(); ++id) {

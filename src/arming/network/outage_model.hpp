@@ -120,8 +120,7 @@ class OutageModel {
     const std::uint32_t row = get_element_row(contingency);
     return exposure_.compute_margin({{row, row, row, row}, {1}}, shed) +
            bound_capacity_effect(row, compute_deficit_mw({contingency})) +
-           unit_effects_.bound_error(list_tripped_units({contingency}),
-                                     {{row, row, row, row}, {1}});
+           unit_effects_.bound_error(list_tripped_units({contingency}), row);
   }
   /// Null if no entry trips a unit.
   const UnitTrips* get_unit_trips() const { return unit_trips_; }
@@ -146,8 +145,6 @@ class OutageModel {
   }
 
   FlowVector make_zero_vector() const { return FlowVector::Zero(sensitivities_.get_row_count()); }
-  /// The largest change of another monitored row for each MW of the contingency's transfer.
-  float compute_max_effect(ContingencyId contingency) const;
 
  private:
   friend class Outage;
@@ -236,6 +233,8 @@ class Outage {
   };
   MarginWeights compute_margin_weights() const;
   bool opens_row(std::uint32_t row) const;
+  /// The supply that the outages and the units remove, less the shed.
+  float compute_imbalance_mw(std::span<const ShedLoad> shed) const;
   /// A monitored row after the outages, from the rows before them.
   RowSum make_row_sum(std::uint32_t row) const;
   /// How far drift and the governors' limits can move a monitored row after the outages and the
@@ -288,8 +287,6 @@ class Outage {
   Eigen::Vector3d compute_distribution(std::uint32_t row) const;
   /// The element rows with no shed, gains included.
   Eigen::Vector3d get_interrupted_mw() const;
-  /// The supply that the outages and the units remove, less the shed.
-  float compute_imbalance_mw(std::span<const ShedLoad> shed) const;
   float compute_drift_margin(const RowSum& sum, std::span<const ShedLoad> shed) const;
 
   const OutageModel* model_;

@@ -41,6 +41,7 @@ UnitEffects::UnitEffects(const UnitTrips& trips, const PowerFlow& power_flow,
     unit.max_fall_mw = unit.share * max_imbalance_factor * max_surplus_mw_;
     unit.max_error_mw =
         float(max_drift) * unit.output_mw + std::max(unit.max_rise_mw, unit.max_fall_mw);
+    unit.max_slope = unit.share + capacity_effect.compute_max_move_slope(unit.generator);
   });
 }
 
@@ -66,6 +67,14 @@ float UnitEffects::compute_effect(const UnitIndices& units, const RowSum& sum) c
     effect += units_[unit].output_mw * get_unit_effect(unit, sum);
   }
   return effect;
+}
+
+float UnitEffects::bound_error(const UnitIndices& units, std::uint32_t row) const {
+  float error = 0;
+  for (const std::uint32_t unit : units) {
+    error += units_[unit].max_error_mw * std::abs(columns_(row, unit));
+  }
+  return error;
 }
 
 float UnitEffects::bound_error(const UnitIndices& units, const RowSum& sum) const {
@@ -110,16 +119,27 @@ void UnitEffects::add_error_bounds(const UnitIndices& units, FlowVector& bounds)
       units, &Unit::max_error_mw, [](float effect) { return std::abs(effect); }, bounds);
 }
 
+float UnitEffects::sum_shares(const UnitIndices& units) const {
+  float share = 0;
+  for (const std::uint32_t unit : units) {
+    share += units_[unit].share;
+  }
+  return share;
+}
+
+float UnitEffects::bound_response_slope(const UnitIndices& units, std::uint32_t row) const {
+  float slope = 0;
+  for (const std::uint32_t unit : units) {
+    slope += units_[unit].max_slope * std::abs(columns_(row, unit));
+  }
+  return slope;
+}
+
 // The inertia shares an imbalance by participation at first, and the governors then stop at their
 // capacities. The flow must be within its limit in both states.
 float UnitEffects::compute_response_margin(const UnitIndices& units, const RowSum& sum,
                                            float direction, float deficit_mw) const {
-  float lost_share = 0;
-  for (const std::uint32_t unit : units) {
-    lost_share += units_[unit].share;
-  }
-  const float imbalance_mw = std::clamp(deficit_mw, -max_surplus_mw_, max_deficit_mw_) /
-                             std::max(1 - lost_share, 1 / max_imbalance_factor);
+  const float imbalance_mw = scale_imbalance_mw(deficit_mw, sum_shares(units));
   float shared_change = 0;
   float limited_change = capacity_effect_->compute_effect(sum, imbalance_mw);
   for (const std::uint32_t unit : units) {

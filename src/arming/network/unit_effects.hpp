@@ -34,11 +34,23 @@ class UnitEffects {
   float compute_effect(const UnitIndices& units, std::uint32_t row) const;
   float compute_effect(const UnitIndices& units, const RowSum& sum) const;
   /// Bounds the magnitude of the rest of their effect.
+  float bound_error(const UnitIndices& units, std::uint32_t row) const;
   float bound_error(const UnitIndices& units, const RowSum& sum) const;
 
   /// compute_effect and bound_error of the first rows, added to the elements of a vector.
   void add_effects(const UnitIndices& units, FlowVector& flows) const;
   void add_error_bounds(const UnitIndices& units, FlowVector& bounds) const;
+
+  /// The units' part of an imbalance, by participation.
+  float sum_shares(const UnitIndices& units) const;
+  /// The imbalance that has the same effect in the outage model, once lost_share has been tripped.
+  float scale_imbalance_mw(float deficit_mw, float lost_share) const {
+    return std::clamp(deficit_mw, -max_surplus_mw_, max_deficit_mw_) /
+           std::max(1 - lost_share, 1 / max_imbalance_factor);
+  }
+  /// Bounds the change of the units' part of a row's response margin, for each MW of that
+  /// imbalance.
+  float bound_response_slope(const UnitIndices& units, std::uint32_t row) const;
 
   /// What the governors add to a flow beyond the outage model, in the direction (+1 or -1, or 0 for
   /// either), at an imbalance of deficit_mw. It includes the CapacityEffect, and can be negative.
@@ -60,6 +72,8 @@ class UnitEffects {
     float max_rise_mw = 0;
     float max_fall_mw = 0;
     float max_error_mw = 0;
+    /// Bounds the change of its response for each MW of imbalance.
+    float max_slope = 0;
   };
 
   float get_unit_effect(std::uint32_t unit, const RowSum& sum) const;

@@ -98,18 +98,15 @@ class CombinationSearch {
       table_.get_relief_lists().set_previous_thresholds(kept_.plan->list_thresholds);
       amendments_.reserve(kept_.plan->pair_amendments.size() * 5 / 4);
     }
-    std::vector<ContingencySet> pairs = list_dependent_pairs();
+    const KeptPairs kept_pairs(table_, kept_);
+    const std::vector<ContingencySet> pairs = list_dependent_pairs(kept_pairs);
     mark_phase_end("pair_filter");
-    secure_pairs(pairs);
+    secure_pairs(pairs, kept_pairs);
     add_pending_amendments();
     mark_phase_end("pair_programs");
-    run_concurrently(thread_count_, {[&] { sort_pairs(pairs); },
-                                     [&] {
-                                       if (pair_units_ != nullptr) {
-                                         pair_units_->arm_pairs(summary_.insecure_cases, options_,
-                                                                kept_);
-                                       }
-                                     }});
+    if (pair_units_ != nullptr) {
+      pair_units_->arm_pairs(summary_.insecure_cases, options_, kept_);
+    }
     mark_phase_end("pair_units");
     reduce_pair_terms(proof);
     mark_phase_end("pair_excess");
@@ -141,8 +138,7 @@ class CombinationSearch {
       std::function<void(CaseVerifier&, const ContingencySet&, VerificationResults&)>;
 
   /// The linear programs come last and in order of need, so an overdue table omits the least.
-  void secure_pairs(std::span<const ContingencySet> pairs) {
-    const KeptPairs kept(table_, kept_);
+  void secure_pairs(std::span<const ContingencySet> pairs, const KeptPairs& kept) {
     process_cases(pairs, screen_batching, [&](auto& verifier, const auto& pair, auto& results) {
       kept.check_pair(verifier, pair, results);
     });
@@ -174,7 +170,7 @@ class CombinationSearch {
       return true;
     }
     if (options_.amends_coupled_triples) {
-      amend_coupled_triples(pairs);
+      amend_coupled_triples();
     } else {
       restore_triples(pairs);
     }
@@ -281,8 +277,7 @@ class CombinationSearch {
     std::erase_if(selected, [](const ContingencySet& set) { return set.size() < 3; });
     if (selected.size() > get_budget(max_selected_triple_count)) {
       std::vector<ContingencySet> coupled;
-      std::ranges::set_intersection(selected, list_coupled_triples(pairs),
-                                    std::back_inserter(coupled));
+      std::ranges::set_intersection(selected, list_coupled_triples(), std::back_inserter(coupled));
       selected = std::move(coupled);
     }
     verify_cases(selected);
@@ -304,8 +299,8 @@ class CombinationSearch {
   }
 
   /// A complete search of such a grid finds so many insecure triples that it amends only these.
-  void amend_coupled_triples(const std::vector<ContingencySet>& pairs) {
-    std::vector<ContingencySet> triples = list_coupled_triples(pairs);
+  void amend_coupled_triples() {
+    std::vector<ContingencySet> triples = list_coupled_triples();
     std::erase_if(triples, [&](const ContingencySet& triple) { return !is_in_scope(triple); });
     const auto earlier_count = std::ssize(summary_.insecure_cases);
     process_cases(
@@ -507,8 +502,8 @@ class CombinationSearch {
   }
 
   /// In tiles of a few first members, which read the same cache lines of each second member's
-  /// vectors.
-  std::vector<ContingencySet> list_dependent_pairs() const {
+  /// vectors. A kept pair changes only at its review, so that successive tables differ less.
+  std::vector<ContingencySet> list_dependent_pairs(const KeptPairs& kept) const {
     const PairFilter filter(table_, participants_, thread_count_);
     std::vector<std::vector<ContingencySet>> tiles(participants_.size() / first_members_per_tile +
                                                    1);
@@ -517,7 +512,7 @@ class CombinationSearch {
           for (std::size_t second = begin + 1; second < participants_.size(); ++second) {
             for (std::size_t first = begin; first < std::min(begin + size, second); ++first) {
               if (const ContingencySet pair = {participants_[first], participants_[second]};
-                  !filter.is_independent(pair)) {
+                  kept.contains(pair) || !filter.is_independent(pair)) {
                 tiles[begin / first_members_per_tile].push_back(pair);
               }
             }
@@ -528,21 +523,10 @@ class CombinationSearch {
     return pairs;
   }
 
-  /// A counting sort by the first member. The second members of each are in ascending order
-  /// already.
-  void sort_pairs(std::vector<ContingencySet>& pairs) const {
-    std::vector<std::vector<ContingencySet>> groups(table_.get_singles().size());
-    std::ranges::for_each(pairs, [&](const auto& pair) { groups[pair[0]].push_back(pair); });
-    pairs.clear();
-    std::ranges::for_each(groups, [&](const auto& group) { append(pairs, group); });
-  }
-
-  /// dependent_pairs and the result are in ascending order.
-  std::vector<ContingencySet> list_coupled_triples(
-      const std::vector<ContingencySet>& dependent_pairs) const {
+  /// In ascending order.
+  std::vector<ContingencySet> list_coupled_triples() const {
     return merge_unique<ContingencySet>(
-        {list_close_triples(model_, table_.get_outages(), participants_, dependent_pairs,
-                            thread_count_),
+        {list_close_triples(model_, table_.get_outages(), participants_, thread_count_),
          list_supply_triples(table_.get_common(), participants_), list_named_triples(model_)});
   }
 

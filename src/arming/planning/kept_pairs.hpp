@@ -18,6 +18,10 @@ class KeptPairs {
   /// table and kept must outlive this. kept.plan may be null.
   KeptPairs(const DraftTable& table, const KeptSingles& kept);
 
+  /// Whether the pair was amended or insecure.
+  bool contains(const ContingencySet& pair) const {
+    return amended_pairs_.contains(pair[0], pair[1]) || insecure_pairs_.contains(pair[0], pair[1]);
+  }
   /// With no linear program. A pair that needs one is only added to results.failed_pairs or to
   /// results.reviewed_pairs.
   void check_pair(CaseVerifier& verifier, const ContingencySet& pair,

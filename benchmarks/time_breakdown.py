@@ -16,6 +16,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
 from itertools import pairwise
+from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
@@ -133,7 +134,7 @@ def list_leader_computations(lines: dict[str, list[Record]]) -> list[Record]:
     """Return the first statistics line that shows each of the leaders' tables."""
     leader, computations = None, []
     durations_us: dict[str, int] = {}
-    for line in sorted(lines["leader"] + lines["telemetry"], key=lambda line: line["time_us"]):
+    for line in sorted(lines["leader"] + lines["telemetry"], key=itemgetter("time_us")):
         if line["event"] == "leader":
             leader = line["node"]
         elif line["table_computation_us"] != durations_us.get(line["node"], 0):

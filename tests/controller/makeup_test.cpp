@@ -239,6 +239,25 @@ TEST_F(Makeup, OrderIsNotRepeatedAfterAnUncommittedTripOfTheFrequencyLoop) {
   EXPECT_THAT(ordered_feeders, IsEmpty());
 }
 
+TEST_F(Makeup, RepeatedOrderLeavesOutTheTargetsThatHaveOpenedSinceItsPlan) {
+  jam_targets(8);
+  shed_for(largest);
+  run_until([&] { return !get_ordered_feeders(BreakerAction::trip).empty(); });
+  split_controllers();
+  for (const FeederId feeder : std::span(entry).first(5)) {
+    open_feeder(feeder);
+    send_telemetry(get_substation(feeder).index);
+  }
+  run_for(20ms);
+  // Every copy of the order until now is lost.
+  for (Node& node : nodes) {
+    node.record.messages.clear();
+  }
+  execute_orders_for(2s);
+  EXPECT_THAT(ordered_feeders, testing::Not(IsEmpty()));
+  expect_entry_shed();
+}
+
 TEST_F(Makeup, StageThatTheFrequencyHasReachedIsCountedBeforeItTrips) {
   jam_targets(std::ssize(entry));
   split_controllers();

@@ -122,7 +122,7 @@ void OrderDispatcher::queue_trip_orders(TimePoint now) {
     }
     std::vector<FeederId> feeders = order.feeders;
     std::erase_if(feeders, [&](FeederId feeder) { return has_operated(feeder, order.issued_at); });
-    queue_batch(batch, std::move(feeders), now);
+    queue_batch(batch, remove_unneeded_feeders(context_, order, std::move(feeders)), now);
     if (order.unit_order) {
       queue_unit_parts(batch, now);
     }

@@ -49,6 +49,20 @@ TEST(FrequencyLoop, ShedsNothingAfterACorrectEntryOnMetersThatWereConstant) {
   }
 }
 
+TEST(FrequencyLoop, DoesNotRepeatAnEntryThatAStallHasDelayed) {
+  for (const char* const nodes : {"detectors", "substations"}) {
+    for (const double time_s : {3.0, 3.05, 3.1, 3.15}) {
+      audit::PhysicalOutcome outcome = simulate_outcome(fmt::format(R"(
+  {{at_s = 2.99, action = "pause", nodes = "{0}"}},
+  {{at_s = {1}, action = "trip", contingencies = [0, 2, 3]}},
+  {{at_s = {2}, action = "resume", nodes = "{0}"}})",
+                                                                    nodes, time_s, time_s + 0.32));
+      EXPECT_TRUE(outcome.is_secure());
+      EXPECT_EQ(outcome.shed_mw["frequency_loop"], 0) << nodes << " at " << time_s;
+    }
+  }
+}
+
 TEST(FrequencyLoop, ShedsForAnUnreportedImportOnNoisyMeters) {
   expect_secured_by_loop(R"(
   {at_s = 0, action = "set_meters", frequency_noise_hz = 0.01, frequency_filter_ms = 50},

@@ -92,6 +92,13 @@ void DeficitEstimator::add_reported_loss(std::int64_t loss_kw, Duration time) {
   reported_at_ = time;
 }
 
+void DeficitEstimator::add_late_shed(Duration completed_at) {
+  // Smaller losses need no shed, and must not delay one for an unreported loss.
+  if (reported_kw_ > settings_.secure_deficit_kw) {
+    window_start_ = std::max(window_start_, completed_at);
+  }
+}
+
 double DeficitEstimator::find_peak_hz(Duration start) const {
   double peak_hz = std::max(0.0, samples_.back().drop_hz);
   for (const Sample& sample : samples_) {
@@ -157,7 +164,7 @@ bool DeficitEstimator::update_excess(const Sample& sample) {
   if (excess_hz_s_ == 0) {
     // A meter with a deadband has measured the previous value until its last scan.
     previous.time = std::max(previous.time, sample.time - SubstationParameters::max_frequency_scan);
-    window_start_ = previous.time;
+    window_start_ = std::max(window_start_, previous.time);
     last_shed_.reset();
   }
   const Duration interval =

@@ -28,6 +28,8 @@ class DeficitEstimator {
 
   /// Widens the envelope for a loss of supply that has just been reported. Times are monotonic.
   void add_reported_loss(std::int64_t loss_kw, Duration time);
+  /// The reported losses are shed for only by completed_at, so an earlier fall is not what remains.
+  void add_late_shed(Duration completed_at);
   /// Returns the load that the whole grid must shed now, or 0. It assumes that this is shed, and
   /// measures again from the samples that show the effect.
   std::int32_t estimate_deficit_kw(const PointSample& frequency, Duration time);
@@ -101,7 +103,8 @@ class DeficitEstimator {
   /// Since when the excess has been too large for a swing.
   std::optional<Duration> exceeded_at_;
   double excess_hz_s_ = 0;
-  /// The slope is measured from here: the start of the excess, or the effect of the last shed.
+  /// The slope is measured from here: the start of the excess, or the effect of the last shed,
+  /// be it the loop's own or a late one for an event.
   Duration window_start_{};
   /// Of this excursion.
   std::optional<Shed> last_shed_;

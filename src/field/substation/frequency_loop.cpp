@@ -11,6 +11,21 @@ namespace {}  // namespace
 FrequencyLoop::FrequencyLoop(const SubstationContext& context, DefaultEngine& local_default)
     : context_(context), local_default_(local_default) {}
 
+bool FrequencyLoop::is_counted(const EventRecord& event) const {
+  return std::ranges::any_of(counted_events_, std::bind_front(is_same_loss, std::cref(event)));
+}
+
+void FrequencyLoop::observe_event(const EventRecord& event, TimePoint now) {
+  const NodeClock& clock = context_.clock;
+  // A report that is sent in the last moments of its life expires on most paths, and sheds little.
+  const bool reaches_most_targets =
+      event.send_delay + timing::arrival_bound / 3 < timing::event_life;
+  if (reaches_most_targets && now > event.detected_at + get_max_timely_delay() &&
+      !event.id.is_test && clock.is_live(event, now) && !is_counted(event)) {
+    late_shed_at_ = clock.get_monotonic(now) + timing::shed_delay;
+  }
+}
+
 void FrequencyLoop::add_reported_losses(TimePoint now) {
   const auto is_recent = [&](const EventRecord& event, Duration max_age) {
     return std::chrono::abs(now - event.detected_at) <= max_age;
@@ -20,12 +35,13 @@ void FrequencyLoop::add_reported_losses(TimePoint now) {
   });
   for (const EventRecord& event : context_.events.get_events()) {
     if (!is_recent(event, timing::scale_to_network(SubstationParameters::max_reported_loss_age)) ||
-        std::ranges::any_of(counted_events_, std::bind_front(is_same_loss, std::cref(event)))) {
+        is_counted(event)) {
       continue;
     }
     counted_events_.push_back(event);
     if (const std::int64_t loss_kw = local_default_.compute_lost_supply_kw(event); loss_kw > 0) {
       estimator_.add_reported_loss(loss_kw, context_.clock.get_monotonic(now));
+      estimator_.add_late_shed(late_shed_at_);
     }
   }
 }

@@ -17,6 +17,8 @@ class FrequencyLoop {
   /// The arguments must outlive this.
   FrequencyLoop(const SubstationContext& context, DefaultEngine& local_default);
 
+  /// Call for the event of each notice.
+  void observe_event(const EventRecord& event, TimePoint now);
   /// Returns whether the loop has called for a shed, even one that rounds to no feeder here.
   bool shed_deficit(const PointSample& frequency, TimePoint received_at, TimePoint now);
   /// Call at a release of the outputs: the earlier sheds of this excursion were blocked.
@@ -26,6 +28,7 @@ class FrequencyLoop {
   }
 
  private:
+  bool is_counted(const EventRecord& event) const;
   void add_reported_losses(TimePoint now);
   /// The load of the feeders that the loop has commanded, and that are not measured closed.
   std::int64_t sum_open_kw() const;
@@ -38,8 +41,9 @@ class FrequencyLoop {
   /// The sum of this excursion's deficits, and the rounding error of their sheds.
   std::int64_t deficit_sum_kw_ = 0;
   std::int64_t carry_kw_ = 0;
-  /// Monotonic.
+  /// Both are monotonic. The second is when the breakers of the last late event are open.
   Duration shed_at_{};
+  Duration late_shed_at_{};
 };
 
 }  // namespace ras

@@ -154,6 +154,7 @@ void SubstationNode::handle_message(const ReceivedMessage& received, Duration mo
 void SubstationNode::process_notice(const EventNotice& notice, TimePoint now) {
   trips_.add_notice(notice, now);
   evaluate_events(now);
+  frequency_loop_.observe_event(notice.event, now);
 }
 
 void SubstationNode::evaluate_events(TimePoint now) {

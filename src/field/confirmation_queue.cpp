@@ -19,9 +19,6 @@ constexpr std::size_t max_item_count = 4096;
 constexpr std::size_t max_messages_per_burst = 8;
 /// A burst takes this long on a link of 2 Mbit/s.
 constexpr Duration burst_interval = 40ms;
-/// Each sending repeats every unacknowledged item, and a storm can add a statement for each event
-/// at every substation. Without this interval, the controllers' load would grow with their backlog.
-constexpr Duration min_statement_interval = 250ms;
 /// Keeps a Confirmation and its Acknowledgement within one datagram.
 constexpr std::size_t max_statement_bytes = 1000;
 
@@ -77,9 +74,7 @@ void ConfirmationQueue::cancel_trip(const BreakerCommand& command,
 void ConfirmationQueue::add_statement(Statement statement, TimePoint send_at) {
   // A statement has no deadline, and so needs no early retry.
   const std::uint32_t send_count = items_.empty() ? 1 : std::min(send_count_, 1U);
-  add_item({.statement = std::move(statement)},
-           std::clamp(statements_sent_at_ + min_statement_interval, send_at,
-                      send_at + min_statement_interval));
+  add_item({.statement = std::move(statement)}, send_at);
   send_count_ = send_count;
 }
 
@@ -141,14 +136,13 @@ void ConfirmationQueue::handle_acknowledgement(const Acknowledgement& acknowledg
 }
 
 void ConfirmationQueue::send_statements(TimePoint now, FormatLevel level,
-                                        std::vector<OutgoingMessage>& messages) {
+                                        std::vector<OutgoingMessage>& messages) const {
   std::size_t message_count = 0;
   std::size_t byte_count = max_statement_bytes;
   for (const Item& item : items_ | std::views::reverse) {
     if (!item.statement || (level < FormatLevel::level_2 && item.is_unit_opening())) {
       continue;
     }
-    statements_sent_at_ = now;
     const std::size_t size = encode(*item.statement).size();
     byte_count += size;
     if (byte_count > max_statement_bytes) {

@@ -30,7 +30,6 @@ class ConfirmationQueue {
                 bool is_restored = false);
   /// Removes the command's record from the queue, and from messages that have not been sent yet.
   void cancel_trip(const BreakerCommand& command, std::span<OutgoingMessage> messages);
-  /// It waits if statements have just been sent.
   void add_statement(Statement statement, TimePoint send_at);
   void erase_statements();
   void restore_item(const Item& item, TimePoint send_at);
@@ -50,12 +49,12 @@ class ConfirmationQueue {
   std::uint64_t get_revision() const { return revision_; }
 
  private:
-  void send_statements(TimePoint now, FormatLevel level, std::vector<OutgoingMessage>& messages);
+  void send_statements(TimePoint now, FormatLevel level,
+                       std::vector<OutgoingMessage>& messages) const;
   void add_item(const Item& item, TimePoint send_at);
 
   std::vector<Item> items_;
   TimePoint send_at_ = no_deadline;
-  TimePoint statements_sent_at_{};
   std::uint32_t send_count_ = 0;
   std::uint64_t revision_ = 0;
 };

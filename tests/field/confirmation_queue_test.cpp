@@ -29,26 +29,6 @@ TEST(ConfirmationQueue, StepOfTheTimeMovesOnlyWhatThisRunDatedOnUnconfirmedTime)
   EXPECT_EQ(confirmation.events.at(1).clock_correction, -1h);
 }
 
-TEST(ConfirmationQueue, StormOfUnacknowledgedStatementsIsSentInFewDatagrams) {
-  ConfirmationQueue queue;
-  std::vector<OutgoingMessage> messages;
-  for (ContingencyId id = 0; id < 115; ++id) {
-    const TimePoint now = start_time + id * 20ms;
-    if (id < 100) {
-      queue.add_statement(Selection{.report = {{id, 1}, now}}, now);
-    }
-    queue.handle_timer(now, newest_format_level, messages);
-  }
-  EXPECT_THAT(messages, SizeIs(Le(60)));
-  std::set<ContingencyId> sent_ids;
-  for (const OutgoingMessage& outgoing : messages) {
-    for (const Statement& statement : std::get<Confirmation>(outgoing.message).statements) {
-      sent_ids.insert(std::get<Selection>(statement).report.id.contingency);
-    }
-  }
-  EXPECT_EQ(sent_ids.size(), 100);
-}
-
 TEST(ConfirmationQueue, SendsEveryTripOfALargeShedInPacedBursts) {
   ConfirmationQueue queue;
   for (FeederId feeder = 0; feeder < 700; ++feeder) {

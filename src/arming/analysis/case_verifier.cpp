@@ -18,6 +18,9 @@ constexpr double best_effort_share = 0.25;
 constexpr double nesting_weight = 0.25;
 /// A kept entry that needs more than this multiple of its load is planned again.
 constexpr double max_extension_ratio = 1.15;
+constexpr int max_harmless_round_count = 24;
+/// As a fraction of a limit, for each round.
+constexpr double harmless_clearance = 1e-4;
 
 }  // namespace
 
@@ -187,27 +190,71 @@ void CaseVerifier::restore_triple(const KeptAmendment& kept, VerificationResults
 
 std::optional<Loading> CaseVerifier::find_overload_with_feeders(const Outage& outage,
                                                                 std::span<const Rank> ranks) {
-  const ShedOrder& order = table_.get_order();
   RankSet& members = entry_.shed.members;
-  // The screen needs only the members, so the effect is set aside until the verdict is known.
-  const bool had_effect = std::exchange(has_effect_, false);
-  if (had_effect) {
-    entry_.shed.effect.swap(saved_effect_);
-    entry_.shed.effect.resize(saved_effect_.size());
-  }
-  const std::vector<BusInjection> added = entry_.shed.add_members(order, ranks);
+  std::ranges::for_each(ranks, [&](Rank rank) { members.insert(rank); });
+  has_effect_ = false;
   const std::optional<Loading> overload = find_overload(outage);
-  if (overload) {
-    std::ranges::for_each(ranks, [&](Rank rank) { members.erase(rank); });
-  }
-  has_effect_ = had_effect;
-  if (had_effect) {
-    entry_.shed.effect.swap(saved_effect_);
-    if (!overload) {
-      table_.get_outages().get_sensitivities().add_recurring_effect(added, entry_.shed.effect);
+  std::ranges::for_each(ranks, [&](Rank rank) { members.erase(rank); });
+  has_effect_ = false;
+  return overload;
+}
+
+Amendment CaseVerifier::select_balance_feeders(double min_load_mw,
+                                               std::vector<LoadedBranch> branches) {
+  const ShedOrder& order = table_.get_order();
+  Amendment selected{.contingencies = contingencies_,
+                     .load_mw = order.compute_load_mw(entry_.shed.members)};
+  for (Rank rank = 0; rank < order.available_count && selected.load_mw < min_load_mw; ++rank) {
+    const RankedFeeder& feeder = order.feeders[rank];
+    if (entry_.shed.members.contains(rank) || feeder.is_credited) {
+      continue;
+    }
+    if (selected.load_mw + feeder.load_mw > get_max_shed_mw()) {
+      break;
+    }
+    const auto compute_rise_mw = [&](const LoadedBranch& branch) {
+      return -branch.sensitivity.get_relief(feeder.bus) * feeder.load_mw;
+    };
+    if (std::ranges::none_of(branches, [&](const LoadedBranch& branch) {
+          return compute_rise_mw(branch) > std::max(0.0, branch.spare_mw);
+        })) {
+      for (LoadedBranch& branch : branches) {
+        branch.spare_mw -= compute_rise_mw(branch);
+      }
+      selected.plan.ranks.push_back(rank);
+      selected.load_mw += feeder.load_mw;
     }
   }
-  return overload;
+  return selected;
+}
+
+// Each round leaves out the feeders that would overload the branches of the earlier rounds.
+std::optional<Amendment> CaseVerifier::find_harmless_feeders(const Outage& outage,
+                                                             double min_load_mw, Amendment selected,
+                                                             Loading overload) {
+  const ShedOrder& order = table_.get_order();
+  std::vector<LoadedBranch> branches;
+  for (int round = 1; round <= max_harmless_round_count; ++round) {
+    // The margin changes with the selection, so each round keeps a little more clear of the limit.
+    const double spare_fraction = 1 - overload.fraction - harmless_clearance * round;
+    LoadedBranch branch{outage.make_sensitivity(overload),
+                        spare_fraction * table_.get_outages().get_monitored(overload).limit_mw};
+    for (const Rank rank : selected.plan.ranks) {
+      branch.spare_mw -=
+          branch.sensitivity.get_relief(order.feeders[rank].bus) * order.feeders[rank].load_mw;
+    }
+    branches.push_back(branch);
+    selected = select_balance_feeders(min_load_mw, branches);
+    if (selected.load_mw < min_load_mw - remedies_.max_miscounted_mw) {
+      break;
+    }
+    const std::optional<Loading> next = find_overload_with_feeders(outage, selected.plan.ranks);
+    if (!next) {
+      return selected;
+    }
+    overload = *next;
+  }
+  return std::nullopt;
 }
 
 bool CaseVerifier::complete_balance(const Outage& outage, const ContingencySet& triple,
@@ -222,55 +269,18 @@ bool CaseVerifier::complete_balance(const Outage& outage, const ContingencySet& 
   if (load_mw >= sufficient_mw || !remedies_.can_amend) {
     return load_mw >= sufficient_mw;
   }
-  const auto select_feeders = [&](const auto& is_acceptable) {
-    Amendment selected{.contingencies = triple, .load_mw = load_mw};
-    for (Rank rank = 0; rank < order.available_count && selected.load_mw < min_load_mw; ++rank) {
-      if (entry_.shed.members.contains(rank) || order.feeders[rank].is_credited) {
-        continue;
-      }
-      if (selected.load_mw + order.feeders[rank].load_mw > get_max_shed_mw()) {
-        break;
-      }
-      if (is_acceptable(rank)) {
-        selected.plan.ranks.push_back(rank);
-        selected.load_mw += order.feeders[rank].load_mw;
-      }
-    }
-    return selected;
-  };
-  // The branches that have rejected feeders, each with the MW between its target and its limit.
-  std::vector<std::pair<Outage::Sensitivity, double>> blocking_branches;
-  const auto try_add_feeder = [&](Rank rank) {
-    const RankedFeeder& feeder = order.feeders[rank];
-    // Most feeders fail on such a branch, which takes no power flow to find.
-    if (std::ranges::any_of(blocking_branches, [&](const auto& branch) {
-          const auto& [sensitivity, gap_mw] = branch;
-          const double rise_mw = -sensitivity.get_relief(feeder.bus) * feeder.load_mw;
-          return rise_mw > 0 && sensitivity.get_excess_mw(get_shed().effect) + rise_mw > gap_mw;
-        })) {
-      return false;
-    }
-    const std::optional<Loading> overload = find_overload_with_feeders(outage, {&rank, 1});
-    if (overload) {
-      const MonitoredBranch& monitored = table_.get_outages().get_monitored(*overload);
-      blocking_branches.emplace_back(outage.make_sensitivity(*overload),
-                                     (1 - monitored.target) * monitored.limit_mw);
-    }
-    return !overload;
-  };
   // The frequency comes before an overload, so these are shed unless harmless ones are found.
-  Amendment amendment = select_feeders([](Rank) { return true; });
+  Amendment amendment = select_balance_feeders(min_load_mw, {});
   bool is_secure = is_known_secure || !find_overload(outage);
-  if (is_secure && find_overload_with_feeders(outage, amendment.plan.ranks)) {
-    is_secure = false;
+  if (const auto overload =
+          is_secure ? find_overload_with_feeders(outage, amendment.plan.ranks) : std::nullopt) {
+    std::optional<Amendment> harmless;
     if (remedies_.can_optimize && !remedies_.overdue_token.stop_requested()) {
       ++results.optimization_count;
-      Amendment harmless = select_feeders(try_add_feeder);
-      if (harmless.load_mw >= sufficient_mw) {
-        amendment = std::move(harmless);
-        is_secure = true;
-      }
+      harmless = find_harmless_feeders(outage, min_load_mw, amendment, *overload);
     }
+    is_secure = harmless.has_value();
+    amendment = harmless.value_or(amendment);
   }
   is_secure &= amendment.load_mw >= sufficient_mw;
   if (!amendment.plan.ranks.empty()) {

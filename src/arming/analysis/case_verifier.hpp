@@ -64,6 +64,12 @@ class CaseVerifier {
   bool has_secure_flows(const ContingencySet& contingencies);
 
  private:
+  struct LoadedBranch {
+    Outage::Sensitivity sensitivity;
+    /// By how much its flow may rise.
+    double spare_mw = 0;
+  };
+
   /// Gives entry_ the members of the set's entry in the table.
   void start_entry(const ContingencySet& contingencies);
   /// Of the present case. Most cases need no amendment, so it is computed on first use.
@@ -85,7 +91,13 @@ class CaseVerifier {
   /// Returns whether it does. is_known_secure is for the flows of entry_ before that.
   bool complete_balance(const Outage& outage, const ContingencySet& triple, bool is_known_secure,
                         VerificationResults& results);
-  /// Adds the ranks, which are not members, to entry_, unless it then has the returned overload.
+  /// The next feeders of the balance list that take entry_ to min_load_mw, without those that would
+  /// use more than a branch has to spare.
+  Amendment select_balance_feeders(double min_load_mw, std::vector<LoadedBranch> branches);
+  /// Other feeders than those of selected, which cause overload, that leave entry_ secure.
+  std::optional<Amendment> find_harmless_feeders(const Outage& outage, double min_load_mw,
+                                                 Amendment selected, Loading overload);
+  /// The overload of entry_ if it also had the ranks, which are not members.
   std::optional<Loading> find_overload_with_feeders(const Outage& outage,
                                                     std::span<const Rank> ranks);
   /// Amends entry_ if it leaves an overload, and returns whether none is left.
@@ -107,7 +119,6 @@ class CaseVerifier {
   CaseEntry entry_;
   /// Whether the effect of entry_ is that of its members. Most cases need only the screen.
   bool has_effect_ = false;
-  FlowVector saved_effect_;
   /// Set within verify_without_program.
   bool defers_programs_ = false;
   bool needs_program_ = false;

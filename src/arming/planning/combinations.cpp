@@ -11,6 +11,7 @@
 #include "base/parallel_for.hpp"
 #include "base/phase_marks.hpp"
 #include "base/sort_unique.hpp"
+#include "scheme/table/compression.hpp"
 
 namespace ras {
 namespace {
@@ -40,6 +41,10 @@ constexpr std::size_t feeders_per_term = 8;
 /// In terms. The batch that uses up the budget may exceed it by this much, which keeps a zone's
 /// section well within the size that its decoder accepts.
 constexpr std::size_t max_amendment_overrun = 100'000;
+/// The feeders of all explicit entries in one zone, which its section must hold. Each takes up to
+/// two bytes from format level 2, and up to four below it.
+constexpr std::size_t max_zone_feeder_count = max_section_size / 3;
+constexpr std::size_t max_level_1_zone_feeder_count = max_section_size / 7;
 /// With more insecure triples than this, only the coupled ones are amended.
 constexpr std::size_t max_selected_triple_count = 100;
 /// A unit's trip moves flows in the whole grid, so triples that are not coupled overload more
@@ -479,10 +484,26 @@ class CombinationSearch {
     }
   }
 
+  /// Returns false, and counts none, if one of their zones is full.
+  bool try_count_feeders(std::span<const Rank> ranks) {
+    const std::size_t max_count = options_.format_level >= FormatLevel::level_2
+                                      ? max_zone_feeder_count
+                                      : max_level_1_zone_feeder_count;
+    const auto get_count = [&](Rank rank) -> std::size_t& {
+      return zone_feeder_counts_[table_.get_order().feeders[rank].zone];
+    };
+    if (std::ranges::any_of(ranks, [&](Rank rank) { return get_count(rank) >= max_count; })) {
+      return false;
+    }
+    std::ranges::for_each(ranks, [&](Rank rank) { ++get_count(rank); });
+    return true;
+  }
+
   void apply_results(VerificationResults& results) {
     std::vector<ContingencySet> insecure_cases = results.insecure_cases;
     for (Amendment& amendment : results.amendments) {
-      if (amendment_size_ > amendment_budget_ + max_amendment_overrun) {
+      if (amendment_size_ > amendment_budget_ + max_amendment_overrun ||
+          !try_count_feeders(amendment.plan.ranks)) {
         insecure_cases.push_back(amendment.contingencies);
         continue;
       }
@@ -569,6 +590,8 @@ class CombinationSearch {
   std::vector<std::pair<double, ContingencyId>> surpluses_mw_;
   std::size_t amendment_budget_ = get_budget(max_amendment_size);
   std::size_t amendment_size_ = 0;
+  std::vector<std::size_t> zone_feeder_counts_ =
+      std::vector<std::size_t>(table_.get_common().zone_count);
   std::size_t optimization_count_ = 0;
 };
 

@@ -45,13 +45,16 @@ class ExcessBoundTest : public ArmingTest, public testing::WithParamInterface<st
     return units;
   }
 
-  /// The first two units have their own contingency.
+  /// The first two units have their own contingency. Two large ones follow the unit_count that are
+  /// drawn, and share the last supply, as units behind a radial line do.
   UnitTrips draw_trips() {
-    std::vector<AvailableUnit> units(unit_count);
-    for (std::uint32_t index = 0; index < unit_count; ++index) {
+    std::vector<AvailableUnit> units(unit_count + 2);
+    for (std::uint32_t index = 0; index < units.size(); ++index) {
       units[index].id = static_cast<UnitId>(index);
-      units[index].contingency = index < 2 ? std::optional(index) : std::nullopt;
-      units[index].output_mw = 5 + draw_below(40);
+      if (index < 2 || index >= unit_count) {
+        units[index].contingency = index < 2 ? index : supply_count - 1;
+      }
+      units[index].output_mw = index < unit_count ? 5 + draw_below(40) : large_unit_mw;
       units[index].loss_mw = 1.1 * units[index].output_mw;
       units[index].shares.lowering = 0.01 * draw_below(10);
     }
@@ -165,6 +168,7 @@ class ExcessBoundTest : public ArmingTest, public testing::WithParamInterface<st
 
   static constexpr std::uint32_t unit_count = 6;
   static constexpr std::uint32_t supply_count = 8;
+  static constexpr double large_unit_mw = 300;
   std::uint32_t count = model.contingencies.size();
   std::mt19937 random{GetParam()};
   OperatingPoint point = make_operating_point(model, snapshot);
@@ -191,6 +195,42 @@ TEST_P(ExcessBoundTest, FollowsTheSinglesThatChange) {
   }
   bound.update_members();
   expect_exact_scans(bound);
+}
+
+// The load behind a radial line makes its loss smaller than the output of its units.
+TEST_P(ExcessBoundTest, CountsALossOnceForAllUnitsOfAPairThatItIncludes) {
+  const ContingencyId supply = supply_count - 1;
+  draft.set_single(supply, {.loss = order.round_up_to_units(1.1 * large_unit_mw)},
+                   {.shed = Shed(outages, order)});
+  trips.set_pair_selection({14, 15}, {unit_count, unit_count + 1});
+  draft.set_pair_units(14, trips.get_pair_selections(14));
+  const ExcessBound bound = make_bound();
+  CaseEntry entry = draft.make_case_entry();
+  EXPECT_GE(bound.bound_excess_mw(LimitKind::surplus, {supply, 14, 15}),
+            bound.compute_excess_mw(LimitKind::surplus, {supply, 14, 15}, entry));
+}
+
+TEST_P(ExcessBoundTest, IrreducibleSetsDoNotHideALargerExcess) {
+  // No limit has an allowance left. The supplies have the highest bounds, and the last three
+  // members the largest entries.
+  for (ContingencyId id = 0; id < count; ++id) {
+    SingleEntry single{.shed = Shed(outages, order)};
+    single.shed.members.insert(0);
+    for (Rank rank = count - id; id >= count - 3 && rank < order.available_count; rank += 3) {
+      single.shed.members.insert(rank);
+    }
+    trips.set_selection(id, {});
+    draft.set_single(id, {}, single);
+    limits.losses_mw[id] = 0;
+    limits.caps_mw[id] = HUGE_VAL;
+    limits.allowances_mw[id] = id < supply_count ? -1e5 : -1e3;
+  }
+  ExcessProof proof;
+  const std::vector<ContingencySet> irreducible = reduce_excessive_entries(
+      draft, limits, 1, [](const ContingencySet&, double) { return false; }, proof);
+  EXPECT_LT(irreducible.size(), compute_excesses(*proof.bound, LimitKind::surplus, 3).size());
+  EXPECT_TRUE(
+      std::ranges::binary_search(irreducible, ContingencySet{count - 3, count - 2, count - 1}));
 }
 
 TEST_P(ExcessBoundTest, NoSetHasLessThanItsStatedMarginWhateverTheWork) {

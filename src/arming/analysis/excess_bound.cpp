@@ -192,11 +192,12 @@ void ExcessBound::add_pair_charge(ContingencyId first, ContingencyId second, dou
 }
 
 // The balance sheds at most their loss. They raise the limit of the surplus, but no cap, unless a
-// third member loses them.
+// third member loses them. That member's loss can be less than theirs, so each gets a share of it.
 void ExcessBound::charge_pair_units(ContingencyId first) {
   const CommonSection& common = table_.get_common();
   for (const auto& [second, units] : common.contingencies[first].pair_units) {
     const bool is_capped = std::isfinite(limits_.caps_mw[first] + limits_.caps_mw[second]);
+    const auto unit_count = double(units.size());
     double charge_mw = overshoots_mw_.maxCoeff();
     for (const std::uint32_t index : units) {
       const AvailableUnit& unit = limits_.unit_trips->get_units()[index];
@@ -205,7 +206,7 @@ void ExcessBound::charge_pair_units(ContingencyId first) {
       double unit_charge_mw = loss_mw - (is_capped ? std::min(0.0, allowance_mw) : allowance_mw);
       const auto count_own_loss = [&](ContingencyId id) {
         const double own_mw = table_.get_order().unit_mw * common.contingencies[id].loss;
-        unit_charge_mw = std::max(unit_charge_mw, loss_mw - own_mw);
+        unit_charge_mw = std::max(unit_charge_mw, loss_mw - own_mw / unit_count);
       };
       if (unit.contingency) {
         count_own_loss(*unit.contingency);

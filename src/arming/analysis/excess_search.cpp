@@ -10,7 +10,8 @@
 namespace ras {
 namespace {
 
-/// The search for one size and limit ends once this many of its sets could not be reduced.
+/// Once this many sets of one size and limit could not be reduced, the search goes on only for sets
+/// with a larger excess than all of those.
 constexpr std::size_t max_remaining_count = 1000;
 /// After this many reductions of one set, each asks for twice as much.
 constexpr int max_exact_round_count = 100;
@@ -84,14 +85,19 @@ class ExcessSearch {
   void search_sets(LimitKind kind, std::size_t size) {
     std::vector<ContingencySet>& remaining = remaining_.emplace_back();
     ExcessScan scan(bound_, kind, size, 0, thread_count_);
-    while (consume_work(kind, size, scan.take_work_count()) && scan.get_max_unchecked_mw() > 0) {
-      for (const SetExcess& found : scan.check_batch(0, is_exact(kind, size))) {
-        scan.reset_batch_size();
-        if (!reduce_set(kind, found.set)) {
-          remaining.push_back(found.set);
+    double max_remaining_mw = 0;
+    double min_excess_mw = 0;
+    while (consume_work(kind, size, scan.take_work_count()) &&
+           scan.get_max_unchecked_mw() > min_excess_mw) {
+      for (const SetExcess& found : scan.check_batch(min_excess_mw, is_exact(kind, size))) {
+        if (found.excess_mw <= min_excess_mw) {
+          break;
         }
-        if (remaining.size() == max_remaining_count) {
-          return;
+        scan.reset_batch_size();
+        if (const double excess_mw = reduce_set(kind, found.set); excess_mw > 0) {
+          remaining.push_back(found.set);
+          max_remaining_mw = std::max(max_remaining_mw, excess_mw);
+          min_excess_mw = remaining.size() < max_remaining_count ? 0 : max_remaining_mw;
         }
       }
     }
@@ -113,8 +119,8 @@ class ExcessSearch {
     }
   }
 
-  /// Returns false if the set cannot be reduced to its limit.
-  bool reduce_set(LimitKind kind, const ContingencySet& set) {
+  /// Returns the excess that no reduction removes, or 0.
+  double reduce_set(LimitKind kind, const ContingencySet& set) {
     for (int round = 0; consume_work(kind, set.size(), round == 0 ? 1 : reduction_work_count);
          ++round) {
       const double excess_mw = is_exact(kind, set.size())
@@ -126,14 +132,14 @@ class ExcessSearch {
       // A loss far above the sheddable load changes no entry until most of it has been trimmed.
       const int doubling_count = std::max(0, round - max_exact_round_count);
       if (!reduce_entry_(set, std::ldexp(excess_mw + ExcessBound::tolerance_mw, doubling_count))) {
-        return false;
+        return excess_mw;
       }
       has_changed_ = true;
       if (changes_singles_) {
         std::ranges::for_each(set, [&](ContingencyId id) { bound_.update_member(id); });
       }
     }
-    return true;
+    return 0;
   }
 
   std::size_t thread_count_;

@@ -28,9 +28,10 @@ struct ExcessProof {
 };
 
 /// Calls reduce_entry for every set of up to proof.max_size armed events whose entry exceeds its
-/// limit, until none is left that it can reduce, and returns the others. A loss of supply can occur
-/// repeatedly in a set, unless it has a gain above 1. No pair may have a term or units. The result
-/// does not depend on thread_count.
+/// limit, until none is left that it can reduce, and returns the others. If those are many, it
+/// omits sets whose excess is no larger than theirs. A loss of supply can occur repeatedly in a
+/// set, unless it has a gain above 1. No pair may have a term or units. The result does not depend
+/// on thread_count.
 std::vector<ContingencySet> reduce_excessive_entries(const DraftTable& table,
                                                      const ShedLimits& limits,
                                                      std::size_t thread_count,

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "arming/analysis/excess_scan.hpp"
+#include "arming/analysis/miscounted_triples.hpp"
 #include "arming/network/pair_set.hpp"
 #include "arming/planning/surplus_margins.hpp"
 #include "arming/units/available_units.hpp"
@@ -106,8 +107,13 @@ class ExcessBoundTest : public ArmingTest, public testing::WithParamInterface<st
           continue;
         }
         if (second < first) {
+          const DraftConstraint& list = lists.at(draw_below(lists.size()));
+          RankSet members(order.feeders.size());
+          draft.insert_unamended_members({first, second}, members);
+          std::for_each_n(list.ranks.begin(), list.get_depth(weight),
+                          [&](Rank rank) { members.insert(rank); });
           draft.add_amendments(std::array{Amendment{
-              {first, second}, {{&lists.at(draw_below(lists.size())), weight, weight}}, {}, 1}});
+              {first, second}, {{&list, weight, weight}}, {}, order.compute_load_mw(members)}});
         } else if (has_units && second > first && weight < 4) {
           trips.set_pair_selection({first, second}, draw_units());
           draft.set_pair_units(first, trips.get_pair_selections(first));
@@ -195,6 +201,31 @@ TEST_P(ExcessBoundTest, FollowsTheSinglesThatChange) {
   }
   bound.update_members();
   expect_exact_scans(bound);
+}
+
+TEST_P(ExcessBoundTest, MiscountedTriplesAreThoseThatAnEnumerationFinds) {
+  constexpr double max_miscounted_mw = 10.123;
+  draw_pairs(false);
+  std::vector<ContingencyId> participants(count);
+  std::iota(participants.begin(), participants.end(), 0);
+  std::vector<ContingencySet> pairs;
+  std::vector<ContingencySet> expected;
+  CaseEntry entry = draft.make_case_entry();
+  for (const Contingencies& ids : list_all_cases()) {
+    if (ids.size() == 2) {
+      pairs.push_back({ids[0], ids[1]});
+    } else if (ids.size() == 3) {
+      const ContingencySet triple = {ids[0], ids[1], ids[2]};
+      draft.compute_members(triple, entry);
+      if (order.compute_load_mw(entry.shed.members) <
+          draft.compute_min_load_mw(triple) - max_miscounted_mw) {
+        expected.push_back(triple);
+      }
+    }
+  }
+  sort_unique(expected);
+  ASSERT_THAT(expected, testing::Not(testing::IsEmpty()));
+  EXPECT_EQ(list_miscounted_triples(draft, participants, pairs, max_miscounted_mw, 3), expected);
 }
 
 // The load behind a radial line makes its loss smaller than the output of its units.

@@ -232,6 +232,29 @@ TEST_F(KeptPlanTest, PairsThatWereInsecureAreSecuredAgainOnceTheLoadHasFallen) {
   EXPECT_LE(count_alarmed_pairs(kept), fresh_count);
 }
 
+TEST_F(KeptPlanTest, SetsWhoseExplicitEntriesExceedAZoneSectionAreAlarmed) {
+  const auto count_max_zone_feeders = [](const ComputedTable& computed) {
+    std::size_t max_count = 0;
+    for (const ZoneSection& zone : computed.table.zones) {
+      std::size_t count = 0;
+      for (const Constraint& constraint : zone.constraints) {
+        const bool is_explicit = constraint.terms.size() == 1 &&
+                                 constraint.terms[0].contingencies.size() > 1 &&
+                                 constraint.feeders.back().threshold == 0;
+        count += is_explicit ? constraint.feeders.size() : 0;
+      }
+      max_count = std::max(max_count, count);
+    }
+    return max_count;
+  };
+  constexpr std::size_t max_size = 900;
+  snapshot = make_nominal_snapshot(model, 1.2);
+  ASSERT_GT(2 * count_max_zone_feeders(compute()), max_size);
+  const ComputedTable bounded = compute({.max_zone_section_size = max_size});
+  EXPECT_LE(2 * count_max_zone_feeders(bounded), max_size);
+  EXPECT_GT(expect_verified_sets_secure(bounded), 30);
+}
+
 TEST_F(KeptPlanTest, AnotherControllerContinuesThePairsAndDefersTheSameTriples) {
   snapshot = make_nominal_snapshot(model, 1.2);
   const ComputedTable first = compute_next({.max_triple_work_count = 0});

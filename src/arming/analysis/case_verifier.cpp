@@ -75,7 +75,8 @@ bool CaseVerifier::verify_case(const ContingencySet& contingencies, Verification
   if (is_secure) {
     is_secure = secure_branches(outage, contingencies, results);
     if (contingencies.size() == ContingencySet::max_size && table_.can_have_terms(contingencies)) {
-      is_secure &= complete_balance(outage, contingencies, is_secure, results);
+      is_secure &=
+          complete_balance(outage, table_.compute_min_load_mw(contingencies), is_secure, results);
     }
   }
   if (!is_secure) {
@@ -170,19 +171,20 @@ void CaseVerifier::keep_insecure_pair(const ContingencySet& pair, const KeptAmen
   }
 }
 
-void CaseVerifier::restore_triple(const KeptAmendment& kept, VerificationResults& results) {
-  const ContingencySet& triple = kept.contingencies;
+void CaseVerifier::restore_triple(const ContingencySet& triple, const KeptAmendment* kept,
+                                  VerificationResults& results) {
   start_entry(triple);
-  if (std::optional<Amendment> amendment = add_kept_members(kept)) {
+  if (auto amendment = kept != nullptr ? add_kept_members(*kept) : std::nullopt) {
     results.amendments.push_back(std::move(*amendment));
-  } else {
+  } else if (kept != nullptr) {
     start_entry(triple);
   }
-  const double sufficient_mw = table_.compute_min_load_mw(triple) - remedies_.max_miscounted_mw;
+  const double min_load_mw = table_.compute_min_load_mw(triple);
+  const double sufficient_mw = min_load_mw - remedies_.max_miscounted_mw;
   if (sufficient_mw > 0 &&
       table_.get_order().compute_load_mw(entry_.shed.members) < sufficient_mw) {
     const Outage outage(table_.get_outages(), triple, false);
-    if (outage.splits_grid() || !complete_balance(outage, triple, false, results)) {
+    if (is_unsecurable(outage) || !complete_balance(outage, min_load_mw, false, results)) {
       results.insecure_cases.push_back(triple);
     }
   }
@@ -257,9 +259,8 @@ std::optional<Amendment> CaseVerifier::find_harmless_feeders(const Outage& outag
   return std::nullopt;
 }
 
-bool CaseVerifier::complete_balance(const Outage& outage, const ContingencySet& triple,
-                                    bool is_known_secure, VerificationResults& results) {
-  const double min_load_mw = table_.compute_min_load_mw(triple);
+bool CaseVerifier::complete_balance(const Outage& outage, double min_load_mw, bool is_known_secure,
+                                    VerificationResults& results) {
   if (min_load_mw == 0) {
     return true;
   }
@@ -271,11 +272,11 @@ bool CaseVerifier::complete_balance(const Outage& outage, const ContingencySet& 
   }
   // The frequency comes before an overload, so these are shed unless harmless ones are found.
   Amendment amendment = select_balance_feeders(min_load_mw, {});
-  bool is_secure = is_known_secure || !find_overload(outage);
-  if (const auto overload =
-          is_secure ? find_overload_with_feeders(outage, amendment.plan.ranks) : std::nullopt) {
+  bool is_secure = true;
+  if (const auto overload = find_overload_with_feeders(outage, amendment.plan.ranks)) {
     std::optional<Amendment> harmless;
-    if (remedies_.can_optimize && !remedies_.overdue_token.stop_requested()) {
+    if (remedies_.can_optimize && !remedies_.overdue_token.stop_requested() &&
+        (is_known_secure || !find_overload(outage))) {
       ++results.optimization_count;
       harmless = find_harmless_feeders(outage, min_load_mw, amendment, *overload);
     }
@@ -293,7 +294,7 @@ bool CaseVerifier::secure_branches(const Outage& real_outage, const ContingencyS
                                    VerificationResults& results) {
   const OutageModel& outages = table_.get_outages();
   start_entry(contingencies);
-  if (!table_.can_have_terms(contingencies) || remedies_.is_balance_only) {
+  if (!table_.can_have_terms(contingencies)) {
     return !find_overload(real_outage);
   }
   // The gains size the shed where that is feasible, but the real flows decide whether it is secure.

@@ -29,8 +29,6 @@ struct Remedies {
   bool can_optimize = false;
   /// Once its stop is requested, can_optimize no longer applies.
   std::stop_token overdue_token;
-  /// Whether only the balance is amended, and no overload.
-  bool is_balance_only = false;
   /// See ShedLimits.
   double max_miscounted_mw = 0;
   /// Bounds what an amendment adds, against the overload that the entry leaves without it.
@@ -57,8 +55,10 @@ class CaseVerifier {
   /// Leaves a pair insecure, with the partial relief of kept, which may be null.
   void keep_insecure_pair(const ContingencySet& pair, const KeptAmendment* kept,
                           VerificationResults& results);
-  /// Gives a triple its kept amendment, and completes its balance. Its flows are not verified.
-  void restore_triple(const KeptAmendment& kept, VerificationResults& results);
+  /// Gives a triple its kept amendment, which may be null, and completes its balance. Its flows are
+  /// verified only if that takes further feeders.
+  void restore_triple(const ContingencySet& triple, const KeptAmendment* kept,
+                      VerificationResults& results);
 
   /// Whether the set's flows are secure with no amendment of its own.
   bool has_secure_flows(const ContingencySet& contingencies);
@@ -87,9 +87,9 @@ class CaseVerifier {
   bool extend_explicit_entry(Amendment& amendment, double max_load_mw);
   bool secure_branches(const Outage& real_outage, const ContingencySet& contingencies,
                        VerificationResults& results);
-  /// Adds the next feeders of the balance list until entry_ has DraftTable::compute_min_load_mw.
-  /// Returns whether it does. is_known_secure is for the flows of entry_ before that.
-  bool complete_balance(const Outage& outage, const ContingencySet& triple, bool is_known_secure,
+  /// Adds the next feeders of the balance list until entry_ has min_load_mw. Returns false if it
+  /// falls short, or has an overload with them. is_known_secure is for its flows without them.
+  bool complete_balance(const Outage& outage, double min_load_mw, bool is_known_secure,
                         VerificationResults& results);
   /// The next feeders of the balance list that take entry_ to min_load_mw, without those that would
   /// use more than a branch has to spare.

@@ -23,7 +23,8 @@ class MiscountSearch {
         triple_entry_(entry_) {
     for (ContingencyId id = 0; id < table.get_singles().size(); ++id) {
       losses_.push_back(table.get_max_loss(id) + table.get_max_pair_loss(id));
-      reserves_.push_back(sum_reserves(table.get_common().contingencies[id]));
+      const ContingencyRule& rule = table.get_common().contingencies[id];
+      reserves_.push_back(rule.units.empty() ? sum_reserves(rule) : 0);
     }
     std::ranges::copy_if(participants, std::back_inserter(thirds_),
                          [&](ContingencyId id) { return losses_[id] > 0; });
@@ -39,38 +40,32 @@ class MiscountSearch {
         table_.get_amended_load_mw(pair) <= max_miscounted_mw_) {
       return;
     }
-    const double unamended_mw = table_.compute_unamended_load_mw(pair);
-    if (table_.get_amended_load_mw(pair) - max_miscounted_mw_ <= unamended_mw) {
+    RankSet& unamended = triple_entry_.shed.members;
+    unamended.clear();
+    table_.insert_unamended_members(pair, unamended);
+    pair_unamended_mw_ = order.compute_load_mw(unamended);
+    if (table_.get_amended_load_mw(pair) - max_miscounted_mw_ <= pair_unamended_mw_) {
       return;
     }
-    list_term_members(pair);
+    list_term_members(pair, unamended);
     if (sums_mw_.back() <= max_miscounted_mw_) {
       return;
     }
-    const auto sum_below = [&](std::size_t depth) {
-      return sums_mw_[std::ranges::lower_bound(added_ranks_, depth) - added_ranks_.begin()];
-    };
-    const auto sum_selected = [&](std::uint64_t level) {
-      return sums_mw_[std::ranges::partition_point(added_ranks_,
-                                                   [&](Rank rank) {
-                                                     return rank < order.available_count &&
-                                                            order.thresholds[rank] < level;
-                                                   }) -
-                      added_ranks_.begin()];
-    };
+    pair_deficit_mw_ = table_.compute_deficit_mw(pair);
+    const std::uint64_t pair_level = pair_loss + reserves_[pair[0]] + reserves_[pair[1]];
     for (const ContingencyId id : thirds_) {
       if (pair_loss + losses_[id] <= headroom) {
         return;
       }
-      const ContingencySet triple = {pair[0], pair[1], id};
-      const std::uint64_t max_level = pair_loss + losses_[id] - headroom + reserves_[pair[0]] +
-                                      reserves_[pair[1]] + reserves_[id];
       const double free_mw =
           max_miscounted_mw_ -
           order.compute_shared_load_mw(added_, table_.get_singles()[id].shed.members);
-      if (id != pair[0] && id != pair[1] && sum_selected(max_level) > free_mw &&
-          (free_mw < 0 || sum_below(table_.compute_balance_depth(triple)) > free_mw) &&
-          is_miscounted(pair, unamended_mw, triple)) {
+      if (id == pair[0] || id == pair[1] ||
+          sum_selected_mw(pair_level + losses_[id] + reserves_[id] - headroom) <= free_mw) {
+        continue;
+      }
+      if (const ContingencySet triple = {pair[0], pair[1], id};
+          is_miscounted(pair, triple, free_mw)) {
         triples.push_back(triple);
       }
     }
@@ -78,43 +73,59 @@ class MiscountSearch {
 
  private:
   /// Computes entry_, and the feeders that only the pair's terms select.
-  void list_term_members(const ContingencySet& pair) {
+  void list_term_members(const ContingencySet& pair, const RankSet& unamended) {
+    const ShedOrder& order = table_.get_order();
     table_.compute_members(pair, entry_);
-    RankSet& unamended = triple_entry_.shed.members;
-    unamended.clear();
-    table_.insert_unamended_members(pair, unamended);
     added_ = entry_.shed.members;
     added_.erase_all(unamended);
     added_ranks_ = added_.list_ranks();
     // A set that is built again has no empty word to visit.
     added_.clear();
+    added_thresholds_.clear();
     sums_mw_ = {0};
     for (const Rank rank : added_ranks_) {
       added_.insert(rank);
-      sums_mw_.push_back(sums_mw_.back() + table_.get_order().feeders[rank].load_mw);
+      sums_mw_.push_back(sums_mw_.back() + order.feeders[rank].load_mw);
+      if (rank < order.available_count) {
+        added_thresholds_.push_back(order.thresholds[rank]);
+      }
     }
   }
 
+  /// The load of the terms' feeders that the balance selects at a level, and within a depth.
+  double sum_selected_mw(std::uint64_t level) const {
+    return sums_mw_[std::ranges::lower_bound(added_thresholds_, level) - added_thresholds_.begin()];
+  }
+  double sum_below_mw(std::size_t depth) const {
+    return sums_mw_[std::ranges::lower_bound(added_ranks_, depth) - added_ranks_.begin()];
+  }
+
   /// By the part of DraftTable::compute_min_load_mw that is for this pair, whose entry is entry_.
-  bool is_miscounted(const ContingencySet& pair, double unamended_mw,
-                     const ContingencySet& triple) {
+  /// free_mw is how much of the terms' load the balance may select.
+  bool is_miscounted(const ContingencySet& pair, const ContingencySet& triple, double free_mw) {
     const ShedOrder& order = table_.get_order();
-    const double deficit_mw = table_.compute_deficit_mw(triple) - table_.compute_deficit_mw(pair);
+    const double deficit_mw = table_.compute_deficit_mw(triple) - pair_deficit_mw_;
     if (deficit_mw <= 0) {
+      return false;
+    }
+    const std::size_t depth = table_.compute_balance_depth(triple);
+    if (sum_below_mw(depth) <= free_mw) {
       return false;
     }
     RankSet& members = triple_entry_.shed.members;
     members.clear();
-    table_.insert_unamended_members(triple, members);
-    const double sufficient_mw =
-        table_.get_amended_load_mw(pair) - max_miscounted_mw_ +
-        std::min(deficit_mw, order.compute_load_mw(members) - unamended_mw);
+    members.insert_prefix(depth);
+    table_.insert_single_members(triple, members);
+    const double unamended_mw = order.compute_load_mw(members);
+    const double sufficient_mw = table_.get_amended_load_mw(pair) - max_miscounted_mw_ +
+                                 std::min(deficit_mw, unamended_mw - pair_unamended_mw_);
     // The entry of a triple contains those of its pairs.
-    members.insert_all(entry_.shed.members);
-    if (order.compute_load_mw(members) >= sufficient_mw) {
+    if (unamended_mw + sums_mw_.back() - order.compute_shared_load_mw(added_, members) >=
+        sufficient_mw) {
       return false;
     }
-    table_.compute_members(triple, triple_entry_);
+    members.insert_all(added_);
+    table_.insert_added_terms(triple, entry_, triple_entry_);
     return order.compute_load_mw(members) < sufficient_mw;
   }
 
@@ -125,8 +136,12 @@ class MiscountSearch {
   /// From list_term_members. The sums are the loads of the prefixes of the ranks.
   RankSet added_;
   std::vector<Rank> added_ranks_;
+  std::vector<std::uint32_t> added_thresholds_;
   std::vector<double> sums_mw_;
-  /// By contingency, in balance units.
+  /// Of the present pair.
+  double pair_unamended_mw_ = 0;
+  double pair_deficit_mw_ = 0;
+  /// By contingency, in balance units. Their sum is the most that it adds to a balance level.
   std::vector<std::uint64_t> losses_;
   std::vector<std::uint64_t> reserves_;
   /// The participants that lose supply, the largest first.

@@ -245,6 +245,11 @@ void DraftTable::insert_balance_members(const ContingencySet& contingencies,
 void DraftTable::insert_unamended_members(const ContingencySet& contingencies,
                                           RankSet& members) const {
   insert_balance_members(contingencies, members);
+  insert_single_members(contingencies, members);
+}
+
+void DraftTable::insert_single_members(const ContingencySet& contingencies,
+                                       RankSet& members) const {
   for (const ContingencyId contingency : contingencies) {
     members.insert_all(singles_[contingency].shed.members);
   }
@@ -273,10 +278,15 @@ double DraftTable::compute_deficit_mw(const ContingencySet& contingencies) const
 
 double DraftTable::compute_min_load_mw(const ContingencySet& triple) const {
   double min_load_mw = 0;
+  const double triple_deficit_mw = compute_deficit_mw(triple);
+  std::optional<double> unamended_mw;
   for (const ContingencySet& pair : list_pairs(triple)) {
-    const double deficit_mw = compute_deficit_mw(triple) - compute_deficit_mw(pair);
-    if (deficit_mw > 0 && get_amended_load_mw(pair) > 0) {
-      const double added_mw = compute_unamended_load_mw(triple) - compute_unamended_load_mw(pair);
+    if (triple_deficit_mw == 0 || get_amended_load_mw(pair) == 0) {
+      continue;
+    }
+    if (const double deficit_mw = triple_deficit_mw - compute_deficit_mw(pair); deficit_mw > 0) {
+      unamended_mw = unamended_mw ? *unamended_mw : compute_unamended_load_mw(triple);
+      const double added_mw = *unamended_mw - compute_unamended_load_mw(pair);
       min_load_mw =
           std::max(min_load_mw, get_amended_load_mw(pair) + std::min(deficit_mw, added_mw));
     }
@@ -293,14 +303,19 @@ void DraftTable::compute_added_members(const ContingencySet& triple, Contingency
     insert_balance_members(triple, members);
   }
   members.insert_all(singles_[third].shed.members);
+  insert_added_terms(triple, pair_entry, entry);
+  members.erase_all(pair_entry.shed.members);
+}
+
+void DraftTable::insert_added_terms(const ContingencySet& triple, const CaseEntry& pair_entry,
+                                    CaseEntry& entry) const {
   compute_levels(triple, entry);
   for (const std::uint32_t index : entry.active_constraints) {
     if (entry.levels[index] > pair_entry.levels[index]) {
       insert_list_members(constraints_[index], pair_entry.levels[index], entry.levels[index],
-                          members);
+                          entry.shed.members);
     }
   }
-  members.erase_all(pair_entry.shed.members);
 }
 
 }  // namespace ras

@@ -88,6 +88,10 @@ class DraftTable {
   /// The load that the balance and the single entries select, with no term of a pair.
   double compute_unamended_load_mw(const ContingencySet& contingencies) const;
   void insert_unamended_members(const ContingencySet& contingencies, RankSet& members) const;
+  void insert_single_members(const ContingencySet& contingencies, RankSet& members) const;
+  /// Inserts into entry what the triple's terms select beyond those of pair_entry.
+  void insert_added_terms(const ContingencySet& triple, const CaseEntry& pair_entry,
+                          CaseEntry& entry) const;
   /// The set's loss beyond the headroom.
   double compute_deficit_mw(const ContingencySet& contingencies) const;
 

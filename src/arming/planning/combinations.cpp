@@ -11,7 +11,6 @@
 #include "base/parallel_for.hpp"
 #include "base/phase_marks.hpp"
 #include "base/sort_unique.hpp"
-#include "scheme/table/compression.hpp"
 
 namespace ras {
 namespace {
@@ -41,10 +40,10 @@ constexpr std::size_t feeders_per_term = 8;
 /// In terms. The batch that uses up the budget may exceed it by this much, which keeps a zone's
 /// section well within the size that its decoder accepts.
 constexpr std::size_t max_amendment_overrun = 100'000;
-/// The feeders of all explicit entries in one zone, which its section must hold. Each takes up to
-/// two bytes from format level 2, and up to four below it.
-constexpr std::size_t max_zone_feeder_count = max_section_size / 3;
-constexpr std::size_t max_level_1_zone_feeder_count = max_section_size / 7;
+/// A feeder of an explicit entry takes up to two bytes of its zone's section from format level 2,
+/// and up to four below it. These leave room for the rest of the section.
+constexpr std::size_t section_bytes_per_feeder = 3;
+constexpr std::size_t level_1_section_bytes_per_feeder = 7;
 /// With more insecure triples than this, only the coupled ones are amended.
 constexpr std::size_t max_selected_triple_count = 100;
 /// A unit's trip moves flows in the whole grid, so triples that are not coupled overload more
@@ -289,7 +288,7 @@ class CombinationSearch {
     std::vector<ContingencySet> miscounted;
     std::ranges::set_difference(find_miscounted_triples(pairs), selected,
                                 std::back_inserter(miscounted));
-    verify_cases(miscounted, true);
+    complete_balances(miscounted);
     const std::vector<ContingencySet> unit_triples =
         select_unit_triples(insecure, merge_unique<ContingencySet>({selected, miscounted}));
     amendment_budget_ = amendment_size_ + get_budget(max_unit_amendment_size);
@@ -373,15 +372,14 @@ class CombinationSearch {
     std::ranges::set_difference(find_miscounted_triples(pairs),
                                 merge_unique<ContingencySet>({named, restored}),
                                 std::back_inserter(miscounted));
-    verify_cases(miscounted, true);
+    complete_balances(miscounted);
     // The search that found them has applied the budgets.
     amendment_budget_ = SIZE_MAX - max_amendment_overrun;
     process_cases(
         restored, restore_batching,
         [&](CaseVerifier& verifier, const ContingencySet& triple, VerificationResults& results) {
-          verifier.restore_triple(*find_amendment(kept.amendments, triple), results);
-        },
-        true);
+          verifier.restore_triple(triple, find_amendment(kept.amendments, triple), results);
+        });
   }
 
   std::size_t get_budget(std::size_t count_per_participant) const {
@@ -437,13 +435,18 @@ class CombinationSearch {
     return std::move(result.insecure_cases);
   }
 
-  void verify_cases(std::span<const ContingencySet> cases, bool is_balance_only = false) {
-    process_cases(
-        cases, mixed_batching,
-        [&](CaseVerifier& verifier, const ContingencySet& set, VerificationResults& results) {
-          verifier.verify_case(set, results);
-        },
-        is_balance_only);
+  void verify_cases(std::span<const ContingencySet> cases) {
+    process_cases(cases, mixed_batching,
+                  [&](CaseVerifier& verifier, const ContingencySet& set,
+                      VerificationResults& results) { verifier.verify_case(set, results); });
+  }
+
+  void complete_balances(std::span<const ContingencySet> triples) {
+    process_cases(triples, mixed_batching, [&](auto& verifier, const auto& triple, auto& results) {
+      if (table_.can_have_terms(triple)) {
+        verifier.restore_triple(triple, nullptr, results);
+      }
+    });
   }
 
   /// The check of a set reads no term of another set of its size, so the table takes them in bulk.
@@ -455,7 +458,7 @@ class CombinationSearch {
 
   /// The budgets are checked between batches, so the result does not depend on the threads.
   void process_cases(std::span<const ContingencySet> cases, Batching batching,
-                     const ProcessCase& process_case, bool is_balance_only = false) {
+                     const ProcessCase& process_case) {
     const std::size_t cases_per_task = batching.cases_per_task;
     while (!cases.empty()) {
       const auto batch =
@@ -464,7 +467,6 @@ class CombinationSearch {
       const Remedies remedies = {.can_amend = amendment_size_ < amendment_budget_,
                                  .can_optimize = can_optimize(),
                                  .overdue_token = options_.overdue_token,
-                                 .is_balance_only = is_balance_only,
                                  .max_miscounted_mw = limits_.max_miscounted_mw,
                                  .relief_bound = limits_.relief_bound,
                                  .compute_max_shed_mw = [this](const ContingencySet& set) {
@@ -486,9 +488,10 @@ class CombinationSearch {
 
   /// Returns false, and counts none, if one of their zones is full.
   bool try_count_feeders(std::span<const Rank> ranks) {
-    const std::size_t max_count = options_.format_level >= FormatLevel::level_2
-                                      ? max_zone_feeder_count
-                                      : max_level_1_zone_feeder_count;
+    const std::size_t max_count =
+        options_.max_zone_section_size / (options_.format_level >= FormatLevel::level_2
+                                              ? section_bytes_per_feeder
+                                              : level_1_section_bytes_per_feeder);
     const auto get_count = [&](Rank rank) -> std::size_t& {
       return zone_feeder_counts_[table_.get_order().feeders[rank].zone];
     };

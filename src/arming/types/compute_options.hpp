@@ -6,6 +6,7 @@
 #include "arming/types/table_details.hpp"
 #include "arming/types/unit_candidates.hpp"
 #include "scheme/protocol/format_level.hpp"
+#include "scheme/table/compression.hpp"
 
 namespace ras {
 
@@ -48,6 +49,8 @@ struct ComputeOptions {
   /// If keeping the triples within the safe surplus takes more work than this, the storm budget
   /// bounds them instead. See ExcessProof.
   std::uint64_t max_excess_work_count = 5'000'000;
+  /// In bytes. A set whose explicit entry would take a zone's section beyond it is alarmed.
+  std::size_t max_zone_section_size = max_section_size;
   /// From an earlier search, or null. A table that verifies no triples has its amendments and
   /// alarms.
   const TriplePlan* kept_triples = nullptr;

@@ -247,7 +247,7 @@ TEST_F(KeptPlanTest, SetsWhoseExplicitEntriesExceedAZoneSectionAreAlarmed) {
     }
     return max_count;
   };
-  constexpr std::size_t max_size = 900;
+  constexpr std::size_t max_size = 60;
   snapshot = make_nominal_snapshot(model, 1.2);
   ASSERT_GT(2 * count_max_zone_feeders(compute()), max_size);
   const ComputedTable bounded = compute({.max_zone_section_size = max_size});

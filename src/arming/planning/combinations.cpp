@@ -486,7 +486,7 @@ class CombinationSearch {
     }
   }
 
-  /// Returns false, and counts none, if one of their zones is full.
+  /// Returns false, and counts none, if one of their zones has no room for them.
   bool try_count_feeders(std::span<const Rank> ranks) {
     const std::size_t max_count =
         options_.max_zone_section_size / (options_.format_level >= FormatLevel::level_2
@@ -495,10 +495,11 @@ class CombinationSearch {
     const auto get_count = [&](Rank rank) -> std::size_t& {
       return zone_feeder_counts_[table_.get_order().feeders[rank].zone];
     };
-    if (std::ranges::any_of(ranks, [&](Rank rank) { return get_count(rank) >= max_count; })) {
+    std::ranges::for_each(ranks, [&](Rank rank) { ++get_count(rank); });
+    if (std::ranges::any_of(ranks, [&](Rank rank) { return get_count(rank) > max_count; })) {
+      std::ranges::for_each(ranks, [&](Rank rank) { --get_count(rank); });
       return false;
     }
-    std::ranges::for_each(ranks, [&](Rank rank) { ++get_count(rank); });
     return true;
   }
 

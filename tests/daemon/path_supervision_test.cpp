@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "field/daemon/path_meter.hpp"
 
 namespace ras {
@@ -57,6 +59,16 @@ TEST(ProbeSchedule, RateDoesNotGrowWithTheGrid) {
     schedule.start_measurement(6, {});
     EXPECT_THAT(count_probes_by_second(schedule, 3), testing::Each(20));
   }
+}
+
+TEST(ProbeSchedule, RateDoesNotGrowWithTheGridInAColdStart) {
+  WanConfig wan = make_wan(false);
+  wan.peers.back().count = 8000;
+  ProbeSchedule schedule(7, wan, {});
+  EXPECT_THAT(count_probes_by_second(schedule, 60), testing::Each(20));
+  // With no table, it still reaches every substation before that one's timeout.
+  const std::vector<std::size_t> counts = count_probes_by_second(schedule, 61);
+  EXPECT_GE(std::accumulate(counts.begin(), counts.end(), 0U), 8000);
 }
 
 TEST(ProbeSchedule, DetectorWithManyTargetsSweepsFastOnce) {

@@ -25,23 +25,33 @@ ProbeSchedule::ProbeSchedule(std::uint32_t detector, const WanConfig& wan, Durat
     : substation_count_(wan.multicast ? 0 : count_peers(wan, Role::substation)) {
   const std::uint32_t detector_count = std::max(count_peers(wan, Role::detector), detector + 1);
   period_ = get_probe_period(detector_count);
+  first_period_end_ = now + period_;
   phase_ = static_cast<double>(detector) / detector_count;
-  due_at_ = now + std::chrono::floor<Duration>(get_interval() * phase_);
+  // Detectors that swept in step would all send to one substation at once.
+  next_substation_ = static_cast<std::uint32_t>(substation_count_ * phase_) / unicast_batch_size *
+                     unicast_batch_size;
+  due_at_ = now;
+  due_at_ += std::chrono::floor<Duration>(get_interval() * phase_);
 }
 
 Duration ProbeSchedule::get_interval() const {
+  // Until a table states the level, a substation may expect get_probe_period. It tolerates one
+  // slower period, and by then the measurement has normally started.
+  const Duration period = due_at_ < first_period_end_ ? get_rate_limited_period() : period_;
   const std::uint32_t batch_count =
       (substation_count_ + unicast_batch_size - 1) / unicast_batch_size;
-  return std::max<Duration>(period_ / std::max(batch_count, 1U) / speed_factor_, 1us);
+  return std::max<Duration>(period / std::max(batch_count, 1U) / speed_factor_, 1us);
+}
+
+Duration ProbeSchedule::get_rate_limited_period() const {
+  return std::max(period_, substation_count_ * FieldDaemonParameters::min_probe_spacing);
 }
 
 void ProbeSchedule::start_measurement(std::size_t largest_entry_size, Duration now) {
   is_measuring_ = true;
-  period_ = std::max(period_, substation_count_ * FieldDaemonParameters::min_probe_spacing);
+  period_ = get_rate_limited_period();
   speed_factor_ = static_cast<int>(
       std::clamp<std::size_t>(largest_entry_size / feeders_per_speed_step, 1, max_speed_factor));
-  // Detectors that swept in step would all send to one substation at once.
-  next_substation_ = static_cast<std::uint32_t>(substation_count_ * phase_);
   unswept_count_ = substation_count_;
   due_at_ = now + std::chrono::floor<Duration>(get_interval() * phase_);
 }

@@ -66,6 +66,7 @@ class ProbeSchedule {
 
  private:
   Duration get_interval() const;
+  Duration get_rate_limited_period() const;
 
   /// 0 with multicast.
   std::uint32_t substation_count_;
@@ -74,6 +75,7 @@ class ProbeSchedule {
   /// This detector's rank among all, from 0 to 1, which spreads the detectors' probes.
   double phase_ = 0;
   Duration due_at_{};
+  Duration first_period_end_{};
   bool is_measuring_ = false;
   bool is_batch_timed_ = false;
   std::uint32_t sweep_count_ = 0;

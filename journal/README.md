@@ -54,6 +54,8 @@ The [manual](../README.md#documentation) describes the product of today.
 - [The field nodes' processor time and memory](field-cpu.md)
 - [A field node's cost on a large grid](field-node-cost.md)
 - [Large tables in the field](large-tables.md)
+- [Tables as deltas](table-deltas.md)
+- [When every node needs a repair](mass-repair.md)
 - [Where the time goes at the target size](time-breakdown.md)
 - [Running on many machines, and the stress size](multi-host.md)
 - [The cost of checking an event's signature](signatures.md)

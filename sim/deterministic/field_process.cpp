@@ -25,7 +25,7 @@ void FieldProcess::start_program(DiskContent disk) {
   }
   node_->defer_table_decoding();
   if (!world_.scenario.has_multicast_throughout()) {
-    node_->disable_multicast();
+    node_->disable_multicast(world_.scenario.network.get_detector_link_mbit_s());
   }
 }
 

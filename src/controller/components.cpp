@@ -25,6 +25,8 @@ ControllerComponents::ControllerComponents(ControllerSetup& setup, raft::StoredS
       field_monitor(context, wall),
       restorations(context, registry, field_monitor, opening_reports, details_cache),
       endorser(context, controller_count, std::move(setup.sign_statement)),
+      scheduler(context, registry, field_monitor.get_health(), restorations, details_cache,
+                table_monitor, leases, !setup.unicast_rate_mbit_s),
       distributor(context, registry, field_monitor.get_health(), endorser,
                   std::move(setup.sign_fragments), setup.unicast_rate_mbit_s),
       computation_failures(setup.catches_step_errors),

@@ -91,9 +91,7 @@ struct ControllerComponents {
   TelemetryCoverage coverage{context};
   LeaseIssuer leases{context, field_monitor, raft_node};
   TableMonitor table_monitor{context, registry, details_cache};
-  TableScheduler scheduler{context,      registry,      field_monitor.get_health(),
-                           restorations, details_cache, table_monitor,
-                           leases};
+  TableScheduler scheduler;
   TableDistributor distributor;
   CommandTracker command_tracker{context, registry, field_monitor, restorations, details_cache};
   RequestForwarder forwarder{context, registry};

@@ -47,7 +47,9 @@ class FieldNode {
 
   /// Call it at the start, on a network without multicast. A detector's notices then have an
   /// OutgoingMessage::unicast_round.
-  virtual void disable_multicast() { table_receiver_.disable_multicast(); }
+  virtual void disable_multicast(double /*detector_link_mbit_s*/) {
+    table_receiver_.disable_multicast();
+  }
   /// The most feeders that one of this node's contingencies opens, by its newest table.
   virtual std::optional<std::size_t> find_largest_entry_size() const { return std::nullopt; }
 

@@ -7,7 +7,6 @@
 #include "field/field_node_parameters.hpp"
 #include "field/table_decoding.hpp"
 #include "scheme/protocol/fragment_relay.hpp"
-#include "scheme/protocol/table_server.hpp"
 #include "scheme/protocol/timing.hpp"
 
 namespace ras {
@@ -22,9 +21,10 @@ Duration get_push_duration() {
   return timing::table_period * 2 / 5;
 }
 constexpr std::size_t max_assembly_count = 6;
-// These two keep a request within one datagram, and an answer within a slow link's queue.
+// These keep a request within one datagram: two for a small table, and one with a RepairWindow.
 constexpr std::size_t max_requested_sections = 24;
 constexpr std::size_t max_requested_indices = 12;
+constexpr std::size_t max_windowed_sections = 48;
 /// One table waits for another until more requests than this are unanswered.
 constexpr std::uint32_t max_awaited_request_count = 3;
 
@@ -63,7 +63,10 @@ TableReceiver::Assembly* TableReceiver::find_or_add_assembly(const TableId& tabl
   if (assemblies_.size() == max_assembly_count && !assemblies_.contains(table)) {
     assemblies_.erase(assemblies_.begin());
   }
-  return &assemblies_.try_emplace(table, Assembly{.request_at = request_at, .zone = zone_})
+  const RepairWindow window(self_.index % plane_count);
+  return &assemblies_
+              .try_emplace(table,
+                           Assembly{.window = window, .request_at = request_at, .zone = zone_})
               .first->second;
 }
 
@@ -98,29 +101,27 @@ std::uint32_t TableReceiver::Assembly::get_needed_section(std::uint32_t rank) co
   return zone ? rank * (1 + *zone) : rank;
 }
 
-void TableReceiver::Assembly::add_request(std::uint32_t section_number,
-                                          std::vector<SectionRequest>& requests) const {
+bool TableReceiver::Assembly::is_stalled() const {
+  return request_count > max_awaited_request_count;
+}
+
+std::vector<std::uint32_t> TableReceiver::Assembly::list_missing_indices(
+    std::uint32_t section_number, std::size_t max_count) const {
   const auto held = sections.find(section_number);
   if (held == sections.end()) {
-    requests.push_back({section_number});
-    return;
+    return {0};
   }
-  const bool is_content = section_number >= manifest.get_section_number(0, SectionForm::content);
-  const std::size_t max_index_count = std::max(
-      max_requested_indices, is_content ? max_content_answer_count / get_needed_count() : 0);
   std::vector<std::uint32_t> indices;
   if (section_number == 0 && !certified_manifest) {
     indices.push_back(TableFragment::certificate_index);
   }
   const std::uint32_t count = held->second.begin()->second.count;
-  for (std::uint32_t index = 0; index < count && indices.size() < max_index_count; ++index) {
+  for (std::uint32_t index = 0; index < count && indices.size() < max_count; ++index) {
     if (!held->second.contains(index)) {
       indices.push_back(index);
     }
   }
-  if (!indices.empty()) {
-    requests.push_back({section_number, std::move(indices)});
-  }
+  return indices;
 }
 
 std::optional<std::vector<TableFragment>> TableReceiver::add_fragment(const TableFragment& fragment,
@@ -162,6 +163,9 @@ std::optional<std::vector<TableFragment>> TableReceiver::add_fragment(const Tabl
     discover_at_ = std::max(discover_at_, assembly->request_at);
   }
   assembly->manifest = fragment.manifest;
+  if (assembly->window.record_fragment() && assembly->is_large()) {
+    assembly->request_at = now;
+  }
   if (zone && assembly->certified_manifest && assembly->has_section(0, SectionForm::pushed) &&
       !std::exchange(assembly->is_header_read, true)) {
     adopt_header_zone(*assembly, now);
@@ -224,7 +228,10 @@ bool TableReceiver::is_base_expected(const TableManifest& manifest) const {
   return std::ranges::any_of(
              contents_, [&](const auto& entry) { return is_base(entry.first) && !entry.second; }) ||
          std::ranges::any_of(assemblies_, [&](const auto& entry) {
-           return is_base(entry.first) && entry.second.request_count <= max_awaited_request_count;
+           const auto& [table, base] = entry;
+           return is_base(table) && !base.is_stalled() &&
+                  (table == fetched_table_ || base.is_named || !lacks_whole_section(base, 0) ||
+                   is_base_expected(base.manifest));
          });
 }
 
@@ -254,6 +261,11 @@ void TableReceiver::adopt_header_zone(Assembly& assembly, TimePoint now) const {
     assembly.zone = zone;
     assembly.request_at = now;
   }
+}
+
+const PartialSections* TableReceiver::find_partial_sections(const TableId& table) const {
+  return is_certified(table) && assemblies_.at(table).is_large() ? &assemblies_.at(table).sections
+                                                                 : nullptr;
 }
 
 void TableReceiver::observe_controller(std::uint32_t index) {
@@ -314,21 +326,49 @@ void TableReceiver::require_default_table(const TableId& table, TimePoint now) {
   request_table(table, now);
 }
 
-std::vector<SectionRequest> TableReceiver::find_missing(const Assembly& assembly,
-                                                        Role source) const {
+std::vector<std::uint32_t> TableReceiver::list_needed_sections(const Assembly& assembly,
+                                                               Role source) const {
   const SectionForm form = source == Role::controller ? SectionForm::frame : SectionForm::content;
   const bool awaits_base = is_base_expected(assembly.manifest);
-  std::vector<SectionRequest> requests;
-  for (std::uint32_t rank = 0;
-       rank < assembly.get_needed_count() && requests.size() < max_requested_sections; ++rank) {
+  std::vector<std::uint32_t> numbers;
+  for (std::uint32_t rank = 0; rank < assembly.get_needed_count(); ++rank) {
     const std::uint32_t section = assembly.get_needed_section(rank);
-    assembly.add_request(section, requests);
-    if (!awaits_base && requests.size() < max_requested_sections &&
-        lacks_whole_section(assembly, section)) {
-      assembly.add_request(assembly.manifest.get_section_number(section, form), requests);
+    if (!assembly.list_missing_indices(section, 1).empty()) {
+      numbers.push_back(section);
+    }
+    if (!awaits_base && lacks_whole_section(assembly, section)) {
+      numbers.push_back(assembly.manifest.get_section_number(section, form));
     }
   }
-  return requests;
+  return numbers;
+}
+
+TableRequest TableReceiver::make_request(const TableId& table, Assembly& assembly, Role source,
+                                         TimePoint now) const {
+  TableRequest request{now, table};
+  const std::vector<std::uint32_t> numbers = list_needed_sections(assembly, source);
+  const bool is_large = assembly.is_large();
+  // It lists more than the window, since the source can lack some too.
+  std::uint32_t listed_count = 0;
+  bool has_unseen_section = false;
+  for (const std::uint32_t number :
+       numbers | std::views::take(is_large ? max_windowed_sections : max_requested_sections)) {
+    const std::size_t max_count = is_large ? max_window_size - listed_count : max_requested_indices;
+    if (!assembly.sections.contains(number)) {
+      request.sections.push_back({number});
+      has_unseen_section = true;
+    } else if (max_count > 0) {
+      request.sections.push_back({number, assembly.list_missing_indices(number, max_count)});
+      listed_count += request.sections.back().indices.size();
+    }
+  }
+  if (!is_large) {
+    return request;
+  }
+  request.max_fragment_count =
+      assembly.window.start_request(has_unseen_section ? max_window_size : listed_count);
+  request.answer_plane = assembly.window.find_answer_plane();
+  return request;
 }
 
 NodeId TableReceiver::select_source() {
@@ -338,8 +378,23 @@ NodeId TableReceiver::select_source() {
   if (const auto controller = std::exchange(answering_controller_, std::nullopt)) {
     source_index_ = 2 * *controller;
   }
-  const std::uint32_t rank = source_index_ / 2;
-  if (source_index_ % 2 == 0) {
+  return get_source(source_index_);
+}
+
+NodeId TableReceiver::select_large_source(Assembly& assembly) const {
+  if (!assembly.source_index) {
+    // A controller's form of a whole section is a third of a detector's.
+    assembly.source_index =
+        source_index_ - (lacks_whole_section(assembly, 0) ? source_index_ % 2 : 0);
+  } else if (assembly.window.is_answer_short()) {
+    ++*assembly.source_index;
+  }
+  return get_source(*assembly.source_index);
+}
+
+NodeId TableReceiver::get_source(std::uint32_t source_index) const {
+  const std::uint32_t rank = source_index / 2;
+  if (source_index % 2 == 0) {
     return {Role::controller, rank % controller_count_};
   }
   // A prime stride moves to another site, since a site's detectors tend to be cut off together.
@@ -382,13 +437,13 @@ void TableReceiver::send_discovery(NodeId source, TimePoint now,
 
 void TableReceiver::choose_fetched_table(TimePoint now) {
   if (const auto fetched = assemblies_.find(fetched_table_);
-      fetched != assemblies_.end() && fetched->second.request_count <= max_awaited_request_count &&
+      fetched != assemblies_.end() && !fetched->second.is_stalled() &&
       !is_base_expected(fetched->second.manifest)) {
     return;
   }
   fetched_table_ = {};
   for (const auto& [table, assembly] : assemblies_) {
-    if (assembly.is_fetched_in_turn() && now >= assembly.request_at &&
+    if (assembly.is_fetched_in_turn() && now >= assembly.request_at && !assembly.is_stalled() &&
         !is_base_expected(assembly.manifest)) {
       fetched_table_ = table;
     }
@@ -401,15 +456,9 @@ void TableReceiver::postpone_requests(TimePoint now) {
     if (now < assembly.request_at) {
       continue;
     }
-    const bool awaits_base = is_base_expected(assembly.manifest);
-    if (awaits_base ? find_missing(assembly, Role::controller).empty()
-                    : assembly.is_fetched_in_turn() && table != fetched_table_) {
+    if (list_needed_sections(assembly, Role::controller).empty() ||
+        (assembly.is_fetched_in_turn() && table != fetched_table_ && !assembly.is_stalled())) {
       assembly.request_at = now + FieldNodeParameters::max_push_gap;
-    } else if (!awaits_base && lacks_whole_section(assembly, 0) &&
-               !std::exchange(assembly.has_requested_whole_sections, true)) {
-      // A controller's form is a third of a detector's. If it does not answer, the detector is
-      // next.
-      source_index_ -= has_source_answered_ ? source_index_ % 2 : 0;
     }
   }
 }
@@ -422,15 +471,19 @@ void TableReceiver::handle_timer(TimePoint now, std::vector<OutgoingMessage>& me
   const NodeId source = select_source();
   for (auto& [table, assembly] : assemblies_) {
     if (now >= assembly.request_at) {
-      messages.push_back({Destination::to_node(source),
-                          TableRequest{now, table, find_missing(assembly, source.role)}});
+      const NodeId asked = assembly.is_large() ? select_large_source(assembly) : source;
+      messages.push_back(
+          {Destination::to_node(asked), make_request(table, assembly, asked.role, now)});
       assembly.requested_at = now;
       assembly.request_at =
           now + compute_retry_interval(++assembly.request_count, fast_repair_count);
     }
   }
-  std::erase_if(assemblies_, [](const auto& assembly) {
-    return assembly.second.request_count >= max_request_count;
+  std::erase_if(assemblies_, [&](const auto& entry) {
+    const auto& [table, assembly] = entry;
+    return assembly.request_count >= max_request_count &&
+           !(assembly.is_large() &&
+             std::chrono::abs(now - table.snapshot_time) < timing::table_retention);
   });
   if (now >= discover_at_) {
     send_discovery(source, now, messages);

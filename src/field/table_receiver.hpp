@@ -2,8 +2,9 @@
 
 #include <set>
 
+#include "field/repair_window.hpp"
 #include "scheme/protocol/routing.hpp"
-#include "scheme/protocol/table_contents.hpp"
+#include "scheme/protocol/table_server.hpp"
 
 namespace ras {
 
@@ -18,6 +19,9 @@ namespace ras {
 ///
 /// A table with a delta is complete once its base is decoded. If the node has missed that base, it
 /// also fetches the whole sections, in the SectionForm that its source has.
+///
+/// A large table takes many requests, each within a RepairWindow. The node repairs one such table
+/// at a time, and keeps what it has of it for as long as the sources keep that table.
 class TableReceiver {
  public:
   /// With a zone, only the common section and that zone's are assembled; without, all sections.
@@ -36,6 +40,9 @@ class TableReceiver {
                                                        SharedContents contents, TimePoint now);
   /// Null unless the table has a delta, and its base is decoded.
   SharedContents find_base(const TableManifest& manifest) const;
+  /// Null unless the table is large, certified and incomplete. A detector serves these fragments:
+  /// after a push that has overloaded the network, only the controllers have all of them.
+  const PartialSections* find_partial_sections(const TableId& table) const;
   /// Call for an Acknowledgement. A detector next asks the first controller that has sent one.
   void observe_controller(std::uint32_t index);
   /// Fetches the table at once and without backoff, unless it is held or too old.
@@ -61,8 +68,8 @@ class TableReceiver {
 
  private:
   struct Assembly {
-    /// For each section that has been seen, its fragments by index.
-    std::map<std::uint32_t, std::map<std::uint32_t, TableFragment>> sections;
+    RepairWindow window;
+    PartialSections sections;
     /// Of the latest fragment. Its section_count is 0 until one arrives.
     TableManifest manifest;
     TimePoint request_at{};
@@ -74,33 +81,40 @@ class TableReceiver {
     std::optional<TableManifest> certified_manifest;
     std::optional<TableFragment> certificate;
     bool is_header_read = false;
-    bool has_requested_whole_sections = false;
+    /// Of a large table, from its first request.
+    std::optional<std::uint32_t> source_index;
     /// By an event, or as the local default.
     bool is_named = false;
 
-    /// Whether it is large, and can wait for the fetch of another.
+    bool is_large() const { return manifest.push_extension_ms > 0 || manifest.base_digest_prefix; }
+    /// Whether it can wait for the fetch of another.
     bool is_fetched_in_turn() const {
-      return !is_named && manifest.table.version != default_version &&
-             (manifest.push_extension_ms > 0 || manifest.base_digest_prefix);
+      return is_large() && !is_named && manifest.table.version != default_version;
     }
+    /// Whether several requests in a row are unanswered.
+    bool is_stalled() const;
     /// Returns false if the fragment is held already, or is not of the certified manifest.
     bool add_fragment(const TableFragment& fragment);
     bool has_section(std::uint32_t section, SectionForm form) const;
     /// The sections that the node needs are those of the ranks below get_needed_count.
     std::uint32_t get_needed_count() const;
     std::uint32_t get_needed_section(std::uint32_t rank) const;
-    /// Adds nothing if the section is complete.
-    void add_request(std::uint32_t section_number, std::vector<SectionRequest>& requests) const;
+    /// The first max_count that a section lacks. Of one that has not been seen, that is index 0.
+    std::vector<std::uint32_t> list_missing_indices(std::uint32_t section_number,
+                                                    std::size_t max_count) const;
   };
 
   bool is_needed(const TableId& table) const;
   Assembly* find_or_add_assembly(const TableId& table, TimePoint request_at);
   /// Whether the section has a delta, and neither its base nor another form of it is held.
   bool lacks_whole_section(const Assembly& assembly, std::uint32_t section) const;
-  /// Whether the delta's base is being decoded, or is still arriving.
+  /// Whether the delta's base is being decoded, or is still arriving and does not itself lack a
+  /// base.
   bool is_base_expected(const TableManifest& manifest) const;
-  /// What one request to a source of that role can ask for.
-  std::vector<SectionRequest> find_missing(const Assembly& assembly, Role source) const;
+  /// The section numbers that a source of that role is asked for, unless they are complete.
+  std::vector<std::uint32_t> list_needed_sections(const Assembly& assembly, Role source) const;
+  TableRequest make_request(const TableId& table, Assembly& assembly, Role source,
+                            TimePoint now) const;
   bool is_complete(const Assembly& assembly) const;
   /// Removes the assembly, which is complete.
   std::vector<TableFragment> take_fragments(TableId table, TimePoint now);
@@ -112,7 +126,11 @@ class TableReceiver {
   void choose_fetched_table(TimePoint now);
   /// Of the tables that wait for their base, or for fetched_table_.
   void postpone_requests(TimePoint now);
+  /// Controllers have the even indices, and detectors the odd ones.
+  NodeId get_source(std::uint32_t source_index) const;
   NodeId select_source();
+  /// A large table has its own rotation: a push of another says nothing about its source.
+  NodeId select_large_source(Assembly& assembly) const;
   /// The time from the request with this number, from 1, to the next. The first fast_count
   /// intervals are one round trip.
   Duration compute_retry_interval(std::uint32_t request_count, std::uint32_t fast_count);

@@ -25,9 +25,22 @@ class DeltaPolicyTest : public testing::Test {
 
   bool is_delta_pushed(std::uint64_t base_digest_prefix = base.digest_prefix) {
     TableImage image{.delta = TableDelta{base_digest_prefix}};
-    policy.review_delta(image, history, health, now);
-    now += timing::table_period;
+    policy.review_delta(image, history, health);
     return image.delta.has_value();
+  }
+
+  /// The same, with no earlier whole push.
+  bool is_first_delta_pushed(std::uint64_t base_digest_prefix = base.digest_prefix) {
+    policy = DeltaPolicy(true);
+    return is_delta_pushed(base_digest_prefix);
+  }
+
+  std::string list_pushes(int count) {
+    std::string pushes;
+    while (std::ssize(pushes) < count) {
+      pushes += is_delta_pushed() ? 'd' : 'W';
+    }
+    return pushes;
   }
 
   static void set_newest_tables(std::vector<NodeHealth>& nodes, std::size_t count,
@@ -37,41 +50,56 @@ class DeltaPolicyTest : public testing::Test {
     }
   }
 
-  TimePoint now{12s};
+  const TimePoint now{12s};
   History history;
   FieldHealth health;
-  DeltaPolicy policy;
+  DeltaPolicy policy{true};
 };
 
 TEST_F(DeltaPolicyTest, WholeTableIsPushedIfManyNodesLackTheBase) {
   set_newest_tables(health.substations, 10, {});
   set_newest_tables(health.detectors, 2, {});
-  EXPECT_TRUE(is_delta_pushed());
-  EXPECT_FALSE(is_delta_pushed(previous.digest_prefix));
+  EXPECT_TRUE(is_first_delta_pushed());
+  EXPECT_FALSE(is_first_delta_pushed(previous.digest_prefix));
   set_newest_tables(health.substations, 11, {});
-  EXPECT_FALSE(is_delta_pushed());
+  EXPECT_FALSE(is_first_delta_pushed());
   health.substations.front().is_silent = true;
-  EXPECT_TRUE(is_delta_pushed());
+  EXPECT_TRUE(is_first_delta_pushed());
   set_newest_tables(health.detectors, 3, previous);
-  EXPECT_FALSE(is_delta_pushed());
+  EXPECT_FALSE(is_first_delta_pushed());
 }
 
 TEST_F(DeltaPolicyTest, SubstationLagsOnlyByAHeartbeatFromAfterTheActivation) {
   set_newest_tables(health.substations, 320, previous);
-  EXPECT_FALSE(is_delta_pushed());
+  EXPECT_FALSE(is_first_delta_pushed());
   for (NodeHealth& node : health.substations) {
     node.heartbeat.sent_at = TimePoint(10500ms);
   }
-  EXPECT_TRUE(is_delta_pushed());
+  EXPECT_TRUE(is_first_delta_pushed());
 }
 
-TEST_F(DeltaPolicyTest, WholePushesAreRationedWhileTheNodesKeepLagging) {
+TEST_F(DeltaPolicyTest, WholePushesBackOffWhileTheNodesKeepLagging) {
   set_newest_tables(health.substations, 320, {});
-  std::string pushes;
-  for (int count = 0; count < 20; ++count) {
-    pushes += is_delta_pushed() ? 'd' : 'W';
-  }
-  EXPECT_EQ(pushes, "WWWWddddWdddddddWddd");
+  EXPECT_EQ(list_pushes(20), "WdddddWddddddddddWdd");
+  set_newest_tables(health.substations, 320, base);
+  EXPECT_EQ(list_pushes(1), "d");
+  set_newest_tables(health.substations, 320, {});
+  EXPECT_EQ(list_pushes(7), "WdddddW");
+}
+
+TEST_F(DeltaPolicyTest, NodesGetTimeToRepairATableThatHadNoDelta) {
+  TableImage image;
+  policy.review_delta(image, history, health);
+  set_newest_tables(health.substations, 320, {});
+  EXPECT_EQ(list_pushes(6), "dddddW");
+}
+
+TEST_F(DeltaPolicyTest, WithoutMulticastAThirdOfTheNodesMustLag) {
+  policy = DeltaPolicy(false);
+  set_newest_tables(health.substations, 106, {});
+  EXPECT_TRUE(is_delta_pushed());
+  set_newest_tables(health.substations, 107, {});
+  EXPECT_FALSE(is_delta_pushed());
 }
 
 }  // namespace

@@ -343,7 +343,7 @@ TEST_F(DetectorTest, SettledTableIsSentAtOnceAndRepeatedWithBitmap) {
 }
 
 TEST_F(DetectorTest, WithoutMulticastEveryRoundListsItsTargets) {
-  dynamic_cast<Detector&>(*node).disable_multicast();
+  dynamic_cast<Detector&>(*node).disable_multicast(10);
   open_breaker(0);
   advance_to(now + 15ms);
   std::vector<std::pair<int, bool>> flags;

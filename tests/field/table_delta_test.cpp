@@ -119,7 +119,6 @@ class TableDeltaTest : public testing::TestWithParam<std::optional<ZoneId>> {
   /// for sections.
   std::size_t run_for(Duration duration, Role source) {
     std::size_t request_count = 0;
-    std::multimap<TimePoint, TableFragment> answers;
     for (const TimePoint end = now + duration; now < end; now += 10ms) {
       std::vector<OutgoingMessage> requests;
       node.receiver.handle_timer(now, requests);
@@ -148,6 +147,7 @@ class TableDeltaTest : public testing::TestWithParam<std::optional<ZoneId>> {
   TableServer controller{controller_repair_budget};
   TestNode detector{std::nullopt};
   TestNode node{GetParam()};
+  std::multimap<TimePoint, TableFragment> answers;
 };
 
 TEST_P(TableDeltaTest, NodeWithTheBaseNeedsAQuarterOfTheFragmentsAndNoRequest) {
@@ -172,10 +172,10 @@ TEST_P(TableDeltaTest, DeltaWaitsForTheDecodingOfItsBase) {
   EXPECT_TRUE(node.holds_version(2));
 }
 
-TEST_P(TableDeltaTest, NodeThatMissedTheBaseFetchesFromAControllerInOneRequest) {
+TEST_P(TableDeltaTest, NodeThatMissedTheBaseFetchesFromAControllerInAFewRequests) {
   node.receive_push(make_image(1), now);
   node.receive_push(make_delta_image(3), now);
-  EXPECT_EQ(run_for(500ms, Role::controller), 1);
+  EXPECT_LE(run_for(800ms, Role::controller), 3);
   EXPECT_TRUE(node.holds_version(3));
   node.receive_push(make_delta_image(4), now);
   EXPECT_EQ(run_for(500ms, Role::controller), 0);
@@ -202,7 +202,9 @@ TEST_P(TableDeltaTest, OneLargeTableIsFetchedAtATime) {
     node.receive_fragment(fragments.front(), now);
     controller.add_table(fragments);
   }
-  run_for(200ms, Role::controller);
+  for (int count = 0; count < 80 && node.contents.empty(); ++count) {
+    run_for(10ms, Role::controller);
+  }
   EXPECT_EQ(node.contents.size(), 1);
   EXPECT_TRUE(node.holds_version(8));
   run_for(1s, Role::controller);
@@ -218,7 +220,7 @@ TEST_P(TableDeltaTest, ResultThatTheMajorityHasNotSignedIsRejected) {
   node.decode_tables(now);
   EXPECT_FALSE(node.contents.contains(2));
   node.receive_push(make_delta_image(3), now);
-  run_for(500ms, Role::controller);
+  run_for(800ms, Role::controller);
   EXPECT_TRUE(node.holds_version(3));
 }
 

@@ -1,19 +1,20 @@
 #include "controller/tables/delta_policy.hpp"
 
 #include <algorithm>
+#include <array>
 #include <utility>
-
-#include "scheme/protocol/timing.hpp"
 
 namespace ras {
 namespace {
 
 /// At the target size, the controllers' repair budgets serve that share within half a period.
-constexpr std::size_t nodes_per_lagging_node = 32;
+constexpr std::size_t multicast_lag_divisor = 32;
+/// Without multicast, a whole push costs as much as the repairs of that share.
+constexpr std::size_t unicast_lag_divisor = 3;
 /// A site's two detectors.
 constexpr std::size_t min_tolerated_count = 2;
-constexpr int max_whole_push_count = 4;
-constexpr int periods_per_whole_push = 8;
+/// Before the next whole push, by the number of whole pushes since the nodes last kept up.
+constexpr std::array min_delta_counts = {0, 5, 10, 20};
 
 bool is_lagging(const NodeHealth& node, const TableImage& base) {
   const Heartbeat& heartbeat = node.heartbeat;
@@ -24,33 +25,33 @@ bool is_lagging(const NodeHealth& node, const TableImage& base) {
   return !node.is_retired && !node.is_silent && heartbeat.newest_table < base.id && !may_hold_base;
 }
 
-bool has_many_lagging(const std::vector<NodeHealth>& nodes, const TableImage& base) {
-  return std::cmp_greater(
-      std::ranges::count_if(nodes, [&](const NodeHealth& node) { return is_lagging(node, base); }),
-      std::max(min_tolerated_count, nodes.size() / nodes_per_lagging_node));
-}
-
 }  // namespace
 
-void DeltaPolicy::review_delta(TableImage& image, const History& history, const FieldHealth& health,
-                               TimePoint now) {
-  if (!image.delta) {
-    return;
+bool DeltaPolicy::has_many_lagging(const std::vector<NodeHealth>& nodes,
+                                   const TableImage& base) const {
+  const std::size_t divisor = has_multicast_ ? multicast_lag_divisor : unicast_lag_divisor;
+  return std::cmp_greater(
+      std::ranges::count_if(nodes, [&](const NodeHealth& node) { return is_lagging(node, base); }),
+      std::max(min_tolerated_count, nodes.size() / divisor));
+}
+
+void DeltaPolicy::review_delta(TableImage& image, const History& history,
+                               const FieldHealth& health) {
+  const auto base = std::ranges::find_if(history.tables, [&](const auto& table) {
+    return image.delta && table.first.digest_prefix == image.delta->base_digest_prefix;
+  });
+  if (base != history.tables.end()) {
+    const bool are_many_lagging = has_many_lagging(health.detectors, base->second->image) ||
+                                  has_many_lagging(health.substations, base->second->image);
+    whole_push_count_ = are_many_lagging ? whole_push_count_ : 0;
+    if (!are_many_lagging || delta_count_ < min_delta_counts.at(whole_push_count_)) {
+      delta_count_ = std::min(delta_count_ + 1, min_delta_counts.back());
+      return;
+    }
   }
-  const auto base = std::ranges::find(history.tables, image.delta->base_digest_prefix,
-                                      [](const auto& table) { return table.first.digest_prefix; });
-  if (base == history.tables.end()) {
-    return image.delta.reset();
-  }
-  const Duration refill_time = periods_per_whole_push * timing::table_period;
-  // The time can have been set back.
-  refilled_at_ = std::clamp(refilled_at_, now, now + max_whole_push_count * refill_time);
-  if (refilled_at_ <= now + (max_whole_push_count - 1) * refill_time &&
-      (has_many_lagging(health.detectors, base->second->image) ||
-       has_many_lagging(health.substations, base->second->image))) {
-    refilled_at_ += refill_time;
-    image.delta.reset();
-  }
+  image.delta.reset();
+  delta_count_ = 0;
+  whole_push_count_ = std::min(whole_push_count_ + 1, min_delta_counts.size() - 1);
 }
 
 }  // namespace ras

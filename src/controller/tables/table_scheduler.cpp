@@ -553,7 +553,7 @@ void TableScheduler::review_candidate(TimePoint now) {
 void TableScheduler::propose_candidate(TimePoint now) {
   StoredTable& table = std::get<CommitTable>(*candidate_->command).table;
   TableHeader& header = table.image.header;
-  delta_policy_.review_delta(table.image, context_.get_history(), health_, now);
+  delta_policy_.review_delta(table.image, context_.get_history(), health_);
   TimePoint activation_time = slot_.activation_time;
   if (header.format_level != FormatLevel::level_0) {
     const TimePoint earliest_time =

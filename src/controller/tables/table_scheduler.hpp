@@ -24,14 +24,15 @@ class TableScheduler {
 
   TableScheduler(const Context& context, const EventRegistry& registry, const FieldHealth& health,
                  RestorationPlanner& restorations, DetailsCache& details_cache,
-                 const TableMonitor& monitor, LeaseIssuer& leases)
+                 const TableMonitor& monitor, LeaseIssuer& leases, bool has_multicast)
       : context_(context),
         registry_(registry),
         health_(health),
         restorations_(restorations),
         details_cache_(details_cache),
         monitor_(monitor),
-        leases_(leases) {}
+        leases_(leases),
+        delta_policy_(has_multicast) {}
 
   /// has_good_inputs is false while the telemetry or the clock cannot be trusted.
   void advance(bool has_good_inputs, TimePoint now);

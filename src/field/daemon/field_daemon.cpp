@@ -51,7 +51,7 @@ FieldDaemon::FieldDaemon(std::filesystem::path config_path, NodeConfig config, F
   loop_.watch_signals({SIGTERM, SIGINT, SIGHUP}, [this](int signal) { handle_signal(signal); });
   node_.defer_table_decoding();
   if (!config_.wan.multicast) {
-    node_.disable_multicast();
+    node_.disable_multicast(config_.wan.unicast_rate_mbit_s);
   }
 }
 

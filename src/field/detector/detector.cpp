@@ -220,7 +220,9 @@ bool Detector::process_message(const ReceivedMessage& received, TimePoint now) {
       const CachedTable* const newest = tables_.find_newest();
       table_server_.answer_request(
           received.sender, *request, now, actions_.messages,
-          newest != nullptr && now < newest->received_at + timing::push_pacing);
+          newest != nullptr && now < newest->received_at + timing::push_pacing,
+          request->sections.empty() ? nullptr
+                                    : table_receiver_.find_partial_sections(request->table));
       if (const CachedTable* const table = tables_.find_usable(now);
           request->loss_count &&
           (table == nullptr || table->id.snapshot_time <= request->loss_count->since)) {

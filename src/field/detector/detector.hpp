@@ -29,8 +29,9 @@ class Detector final : public FieldNode {
   void handle_stop(Duration /*monotonic*/) override { journal_.handle_stop(actions_.writes); }
   void handle_write_result(StoredFile file, bool is_durable, Duration monotonic) override;
 
-  void disable_multicast() override {
-    FieldNode::disable_multicast();
+  void disable_multicast(double detector_link_mbit_s) override {
+    FieldNode::disable_multicast(detector_link_mbit_s);
+    table_server_ = TableServer(make_detector_repair_budget(detector_link_mbit_s));
     broadcaster_.disable_multicast();
     has_multicast_ = false;
   }

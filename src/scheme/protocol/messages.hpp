@@ -676,6 +676,8 @@ struct StackRange {
 
 /// Substation or detector to a controller or detector.
 struct TableRequest {
+  static constexpr std::size_t min_field_count = 7;
+
   TimePoint sent_at{};
   /// With sections: the table to repair. Without: send the first fragment of each of the two
   /// newest tables that is newer than this one.
@@ -689,8 +691,13 @@ struct TableRequest {
   /// Set while an event from before the sender's start can be open. A LossHistory answers it.
   std::optional<Duration> uptime;
   std::optional<StackRange> removed_shares;
+  /// From format level 2: the answer is to have only so many of the requested fragments.
+  std::optional<std::uint32_t> max_fragment_count;
+  /// From format level 2: the fragments are to be sent on this plane alone.
+  std::optional<std::uint8_t> answer_plane;
 
-  RAS_FIELDS(sent_at, table, sections, time_request, loss_count, uptime, removed_shares)
+  RAS_FIELDS(sent_at, table, sections, time_request, loss_count, uptime, removed_shares,
+             max_fragment_count, answer_plane)
 };
 
 /// Controller to controller: one datagram of the consensus transport.

@@ -16,6 +16,23 @@ bool is_requested(const TableRequest& request, std::uint32_t section_number, std
          (section->indices.empty() || std::ranges::count(section->indices, index) > 0);
 }
 
+std::size_t get_window_size(const TableRequest& request) {
+  return std::min(request.max_fragment_count.value_or(max_window_size), max_window_size);
+}
+
+std::vector<TableFragment> select_partial_fragments(const TableRequest& request,
+                                                    const PartialSections& sections) {
+  std::vector<TableFragment> selected;
+  for (const TableFragment& fragment :
+       sections | std::views::values | std::views::join | std::views::values) {
+    if (selected.size() < get_window_size(request) &&
+        is_requested(request, fragment.section, fragment.index)) {
+      selected.push_back(fragment);
+    }
+  }
+  return selected;
+}
+
 /// first is a section's first pushed fragment.
 void append_content_fragments(const TableRequest& request, const TableFragment& first,
                               const TableContents& contents, std::vector<TableFragment>& selected) {
@@ -26,7 +43,7 @@ void append_content_fragments(const TableRequest& request, const TableFragment& 
   }
   const Bytes& content = *contents.sections[first.section];
   for (std::uint32_t index = 0;
-       index < count_content_fragments(content) && selected.size() < max_content_answer_count;
+       index < count_content_fragments(content) && selected.size() < get_window_size(request);
        ++index) {
     if (is_requested(request, number, index)) {
       selected.push_back(
@@ -36,6 +53,12 @@ void append_content_fragments(const TableRequest& request, const TableFragment& 
 }
 
 }  // namespace
+
+RepairBudget make_detector_repair_budget(double link_mbit_s) {
+  const double factor = std::clamp(link_mbit_s / 10, 1.0, 10.0);
+  return {factor * detector_repair_budget.fragments_per_s,
+          std::max(1.0, factor / 2) * detector_repair_budget.burst_count};
+}
 
 void TableServer::add_table(SharedFragments fragments, SharedContents contents) {
   const TableId table = fragments->at(0).manifest.table;
@@ -85,7 +108,8 @@ std::vector<TableFragment> TableServer::select_fragments(const TableRequest& req
   } else if (const auto* const fragments = find_fragments(request.table)) {
     // Iterating over the fragments bounds the answer by one table, whatever the request repeats.
     std::ranges::copy_if(*fragments, std::back_inserter(selected), [&](const auto& fragment) {
-      return fragment.section < fragment.manifest.get_section_number(0, SectionForm::content) &&
+      return (!request.max_fragment_count || selected.size() < get_window_size(request)) &&
+             fragment.section < fragment.manifest.get_section_number(0, SectionForm::content) &&
              is_requested(request, fragment.section, fragment.index);
     });
     if (const auto served = tables_.find(request.table);
@@ -103,13 +127,17 @@ std::vector<TableFragment> TableServer::select_fragments(const TableRequest& req
 
 std::size_t TableServer::answer_request(NodeId requester, const TableRequest& request,
                                         TimePoint now, std::vector<OutgoingMessage>& messages,
-                                        bool is_push_in_progress) {
+                                        bool is_push_in_progress, const PartialSections* partial) {
   if (!has_budget(requester.role, now)) {
     return 0;
   }
-  auto fragments = select_fragments(request, is_push_in_progress);
+  auto fragments = partial != nullptr ? select_partial_fragments(request, *partial)
+                                      : select_fragments(request, is_push_in_progress);
+  const Planes planes = !request.answer_plane        ? Planes::both
+                        : request.answer_plane == 0U ? Planes::a
+                                                     : Planes::b;
   for (TableFragment& fragment : fragments) {
-    messages.push_back({Destination::to_node(requester), std::move(fragment)});
+    messages.push_back({Destination::to_node(requester), std::move(fragment), planes});
   }
   token_count_ -= static_cast<double>(fragments.size());
   return fragments.size();

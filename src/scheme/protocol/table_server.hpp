@@ -18,9 +18,14 @@ struct RepairBudget {
 inline constexpr RepairBudget controller_repair_budget{8000, 1000};
 /// Under a third of a 10 Mbit/s link.
 inline constexpr RepairBudget detector_repair_budget{300, 150};
+/// The same share of a link of up to 100 Mbit/s. Only a scheme without multicast states the rate.
+RepairBudget make_detector_repair_budget(double link_mbit_s);
 
-/// The most fragments of SectionForm::content in one answer. A thin link can queue them.
-inline constexpr std::size_t max_content_answer_count = 64;
+/// The most fragments in one answer for a large table. A link of 10 Mbit/s can queue them.
+inline constexpr std::uint32_t max_window_size = 192;
+
+/// For each section of an incomplete table that has been seen, its fragments by index.
+using PartialSections = std::map<std::uint32_t, std::map<std::uint32_t, TableFragment>>;
 
 /// Holds signed fragments of complete tables and answers TableRequests, on controllers and
 /// detectors alike.
@@ -48,9 +53,11 @@ class TableServer {
   bool record_request(NodeId requester, const TableRequest& request);
   /// Returns the number of fragments added to messages. While is_push_in_progress, the answer to a
   /// discovery omits the newest table: the requester would fetch what is already on its way.
+  /// partial is what the node has so far of the requested table, if that is incomplete.
   std::size_t answer_request(NodeId requester, const TableRequest& request, TimePoint now,
                              std::vector<OutgoingMessage>& messages,
-                             bool is_push_in_progress = false);
+                             bool is_push_in_progress = false,
+                             const PartialSections* partial = nullptr);
 
  private:
   /// The requests of one node that have its latest sent_at.

@@ -1,0 +1,51 @@
+#include <gtest/gtest.h>
+
+#include "tests/controller/distribution_model.hpp"
+
+namespace ras {
+namespace {
+
+constexpr std::uint32_t test_scale_divisor = 80;
+
+// The first push alone needs the links for a whole period, and they queue 400 ms.
+TEST(MassRepair, ColdStartConvergesWhileTheFirstTableIsAlive) {
+  DistributionModel model({.scale_divisor = test_scale_divisor, .capacity_factor = 3});
+  EXPECT_TRUE(model.run_until_current(timing::table_life));
+  EXPECT_EQ(model.counts.whole_push_count, 1);
+  EXPECT_LE(model.counts.repair_count + model.counts.request_count, model.counts.pushed_count / 2);
+}
+
+TEST(MassRepair, ColdStartConvergesOnThinAccessLinks) {
+  DistributionModel model({.scale_divisor = test_scale_divisor,
+                           .nodes_per_link = 1,
+                           .capacity_factor = 12,
+                           .queue_time = 200ms});
+  EXPECT_TRUE(model.run_until_current(timing::table_life));
+}
+
+// Queued answers must not be requested again.
+TEST(MassRepair, LongQueueCausesFewCopies) {
+  DistributionModel model(
+      {.scale_divisor = test_scale_divisor, .capacity_factor = 2, .queue_time = 2s});
+  EXPECT_TRUE(model.run_until_current(timing::table_life));
+  EXPECT_LE(model.counts.repair_count, model.counts.pushed_count / 10);
+}
+
+TEST(MassRepair, HealedZoneCostsTheOthersNoTable) {
+  DistributionModel model({.scale_divisor = test_scale_divisor, .capacity_factor = 3});
+  model.run_for(12s);
+  model.set_partition(0.1);
+  model.run_for(14s);
+  const double connected_share = model.get_current_share();
+  model.set_partition(0);
+  model.counts = {};
+  for (Duration elapsed{}; elapsed < timing::table_life; elapsed += 500ms) {
+    model.run_for(500ms);
+    EXPECT_GE(model.get_current_share(), connected_share);
+  }
+  EXPECT_EQ(model.get_current_share(), 1);
+  EXPECT_EQ(model.counts.whole_push_count, 0);
+}
+
+}  // namespace
+}  // namespace ras

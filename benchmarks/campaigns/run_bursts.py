@@ -17,6 +17,9 @@ from pathlib import Path
 from campaign_scenarios import Table, make_step
 from run_holds import MAX_OVERHEAD_MS, read_records, run_scenario
 
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+from process_usage import read_stolen_time_s
+
 BURST_SIZE = 12
 BURST_MS = 2000
 RESTORE_DELAY_S = 5
@@ -91,6 +94,9 @@ def add_run(directory: Path, totals: Totals) -> None:
             print(
                 f"  {event['event_id']} at {event['time_s']:.3f} s: {overhead_ms:.1f} ms, {cause}"
             )
+    for rule, counts in summary["rules"].items():
+        if counts["violated"] > 0:
+            print(f"  {counts['violated']} violations of {rule}")
     totals.late_trip_count += summary["promises"]["P2"]["violated"]
     totals.max_table_gap_s = max(totals.max_table_gap_s, find_max_table_gap_s(directory, run))
 
@@ -117,11 +123,14 @@ def main() -> int:
         return int(run_scenario(make_scenario(arguments, seed), directories[seed], arguments.real))
 
     totals = Totals()
+    stolen_time_s = read_stolen_time_s()
     with ThreadPoolExecutor(1 if arguments.real else arguments.jobs) as pool:
         for seed, status in zip(seeds, pool.map(run_seed, seeds), strict=True):
             print(f"seed {seed}: exit status {status}", flush=True)
             add_run(directories[seed], totals)
     print_totals(totals)
+    if arguments.real:
+        print(f"The hypervisor withheld {read_stolen_time_s() - stolen_time_s:.1f} core-seconds.")
     return 0
 
 

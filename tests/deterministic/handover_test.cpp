@@ -63,6 +63,22 @@ step = [
   }
 }
 
+// The frequency still falls after the snapshot at 2.6 s, but for a loss that the controllers know.
+TEST(Handover, SupplyThatIsBrieflyUnheardAfterAKnownLossCostsNoTable) {
+  SimulatedRun run = simulate_small_scenario(R"(
+duration_s = 7
+step = [
+  {at_s = 2.2, action = "trip", contingencies = [3]},
+  {at_s = 2.4, action = "partition", nodes = ["detectors", "zone:0"], from = ["controllers"], one_way = true},
+  {at_s = 3.1, action = "heal"},
+])");
+  const auto lost_at_us = run.records["detections"].front().at("time_us").get<std::int64_t>();
+  EXPECT_TRUE(std::ranges::any_of(run.records["versions"], [&](const nlohmann::json& version) {
+    const std::int64_t delay_us = version.at("time_us").get<std::int64_t>() - lost_at_us;
+    return delay_us > 0 && delay_us < 2'000'000;
+  }));
+}
+
 // The first loss is 10 ms after a snapshot. The restarted site and substations must ask for it, or
 // they give the second loss the headroom again.
 TEST(Handover, RestartedZoneKnowsTheLossThatIsStillOpen) {

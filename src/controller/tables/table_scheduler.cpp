@@ -56,22 +56,32 @@ bool has_same_content(const StoredTable& first, const StoredTable& second) {
          first.details == second.details;
 }
 
-/// Whether a supply that is in service in snapshot has a site from which no node is heard. One that
-/// was heard once the events before the snapshot had expired counts as heard: it has none to
-/// report.
-bool has_unheard_supply(const EstimateContext& context, const GridSnapshot& snapshot,
-                        TimePoint now) {
+/// The supplies that are in service in snapshot, and from whose site no node is heard. One that was
+/// heard once the events before the snapshot had expired counts as heard: it has none to report.
+std::vector<ContingencyId> list_unheard_supplies(const EstimateContext& context,
+                                                 const GridSnapshot& snapshot, TimePoint now) {
   const TimePoint checked_at = std::min(
       now, snapshot.time + timing::event_life + context.estimator.parameters.isolation_timeout);
+  std::vector<ContingencyId> supplies;
   for (ContingencyId id = 0; id < context.get_model().contingencies.size(); ++id) {
     const Contingency& contingency = context.get_model().contingencies[id];
     if (contingency.kind != ContingencyKind::line && !contingency.is_retired &&
         snapshot.generators[contingency.element].mw > 0 &&
         context.estimator.nodes.is_site_isolated(id, checked_at)) {
-      return true;
+      supplies.push_back(id);
     }
   }
-  return false;
+  return supplies;
+}
+
+/// Whether the supply's meter has shown its power in snapshot again, after any lag of the meter.
+bool has_kept_power(const TelemetryContext& context, const GridSnapshot& snapshot,
+                    ContingencyId supply) {
+  constexpr double min_kept_share = 0.9;
+  const std::uint32_t generator = context.get_model().contingencies[supply].element;
+  const PointRecord& meter = *context.telemetry.find_point({PointKind::generator, generator});
+  return meter.value_at >= snapshot.time + timing::event_life && !meter.fault &&
+         meter.value >= min_kept_share * snapshot.generators[generator].mw;
 }
 
 bool has_frequency_fallen(const TelemetryContext& context, const GridSnapshot& snapshot,
@@ -280,6 +290,7 @@ void TableScheduler::start_table(TimePoint now) {
 
 void TableScheduler::take_snapshot(const Slot& slot) {
   slot_ = slot;
+  suspect_supplies_.clear();
   planned_snapshot_ = restorations_.take_planned_snapshot(slot.snapshot_time);
   planned_snapshot_.capped_feeders = list_capped_feeders(context_, details_cache_);
   planned_snapshot_.zone_drifts = drift_meter_.compute_zone_drifts(
@@ -522,17 +533,27 @@ void TableScheduler::review_candidate(TimePoint now) {
   // Only the frequency shows a loss at a site that is not heard. The table in use has that event
   // open, whereas this one could cover it and grant its headroom again.
   if (has_recent_table) {
-    const bool is_unheard = has_unheard_supply(context_, *latest_snapshot_, now);
+    const auto unheard_supplies = list_unheard_supplies(context_, *latest_snapshot_, now);
     const bool has_fallen = has_frequency_fallen(context_, *latest_snapshot_, now);
-    if (is_unheard && has_fallen && !can_wait) {
-      return candidate_.reset();
+    if (has_fallen && !can_wait && suspect_supplies_.empty()) {
+      suspect_supplies_ = unheard_supplies;
+    }
+    // One lost datagram makes a site unheard, so a scheduled table waits for the next ones.
+    std::erase_if(suspect_supplies_, [&](ContingencyId id) {
+      return has_kept_power(context_, *latest_snapshot_, id);
+    });
+    if (!suspect_supplies_.empty()) {
+      if (slot_.is_urgent || now >= slot_.activation_time) {
+        candidate_.reset();
+      }
+      return;
     }
     // A site that was cut off before the snapshot is unheard by then.
     const bool is_fall_unexplained =
         has_fallen && can_recompute(now) &&
         (!slot_.is_urgent ||
          now <= slot_.snapshot_time + isolation_timeout + timing::arrival_bound);
-    if (can_wait && (is_unheard || is_fall_unexplained)) {
+    if (can_wait && (!unheard_supplies.empty() || is_fall_unexplained)) {
       return;
     }
   }

@@ -147,6 +147,8 @@ class TableScheduler {
   /// The snapshot of slot_, and the losses that latest_snapshot_ adds to it.
   GridSnapshot planned_snapshot_;
   std::vector<UnsettledLoss> applied_losses_;
+  /// Unheard while the frequency fell after that snapshot, and not yet measured with their power.
+  std::vector<ContingencyId> suspect_supplies_;
   /// The leader's table for slot_, from its computation until its proposal.
   std::optional<ComputationResult> candidate_;
   /// When a candidate was last withheld because no substation was heard.

@@ -155,7 +155,61 @@ bool needs_plan(const EventRegistry& registry, const Shortfall& shortfall) {
          !has_uncommitted_loss(registry, demand);
 }
 
+/// The top-up for the replaced episode, if a later event has used a newer table.
+std::vector<FeederId> list_later_top_up(const EstimateContext& context, const EventLog& log,
+                                        const TripOrder& order) {
+  const History& history = context.get_history();
+  const EventPointer replaced = history.find_event(*order.replaced_event);
+  if (!replaced) {
+    return {};
+  }
+  const TimePoint detected_at = replaced->record.detected_at;
+  for (const EventRecord& event : log.find_events_since(detected_at)) {
+    if (const TableId table = log.choose_table(event); table.version > order.version) {
+      return subtract_feeders(
+          list_next_top_up(log, detected_at, table,
+                           make_table_finder(history, context.state.get_decoded_tables())),
+          order.feeders);
+    }
+  }
+  return {};
+}
+
 }  // namespace
+
+std::vector<FeederId> remove_unneeded_feeders(const EstimateContext& context,
+                                              const EventRegistry& registry, const TripOrder& order,
+                                              std::vector<FeederId> feeders) {
+  const LoopAction* const action = find_loop_action(context.get_history(), order);
+  if (action == nullptr || !order.replaced_event || feeders.empty()) {
+    return feeders;
+  }
+  const BreakerPositions& breakers = context.estimator.breakers;
+  const auto sum_opened_mw = [&](std::span<const FeederId> candidates) {
+    double opened_mw = 0;
+    for (const FeederId feeder : candidates) {
+      if (!breakers.is_closed(feeder) && breakers.get_opening_time(feeder) >= order.issued_at) {
+        opened_mw += breakers.get_last_load_mw(feeder);
+      }
+    }
+    return opened_mw;
+  };
+  // In a silent area, the plan has replaced only a part of the suspect feeders' load.
+  double resolved_mw = action->planned_mw;
+  for (const FeederId feeder : action->failed_feeders) {
+    resolved_mw -= breakers.get_load_mw(feeder);
+  }
+  double excess_mw = std::min(resolved_mw, sum_opened_mw(action->failed_feeders)) +
+                     sum_opened_mw(list_later_top_up(context, registry.get_log(), order)) -
+                     max_shed_error * action->planned_mw;
+  // The next plan can add what this leaves out, whereas no trip can be undone.
+  std::ranges::stable_sort(feeders, std::greater{},
+                           [&](FeederId feeder) { return breakers.get_load_mw(feeder); });
+  for (; excess_mw > 0 && !feeders.empty(); feeders.pop_back()) {
+    excess_mw -= breakers.get_load_mw(feeders.back());
+  }
+  return feeders;
+}
 
 Shortfalls find_shortfalls(const EstimateContext& context, const EventRegistry& registry,
                            DetailsCache& details_cache, InfeedMeter& infeed_meter, TimePoint now) {

@@ -50,4 +50,10 @@ Shortfalls find_shortfalls(const EstimateContext& context, const EventRegistry& 
 LoopPlan plan_replacement(const GridModel& model, const PlanInputs& inputs,
                           const Shortfalls& shortfalls);
 
+/// feeders are those of the order that have not operated. Returns them without as much load as has
+/// opened since its plan for the same failures: late targets, and the top-up of a later event.
+std::vector<FeederId> remove_unneeded_feeders(const EstimateContext& context,
+                                              const EventRegistry& registry, const TripOrder& order,
+                                              std::vector<FeederId> feeders);
+
 }  // namespace ras

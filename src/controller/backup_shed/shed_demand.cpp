@@ -156,15 +156,14 @@ ShedDemand describe_manual_shed(const StateContext& context,
   return demand;
 }
 
-/// Null at level_0, and for a manual shed.
+}  // namespace
+
 const LoopAction* find_loop_action(const History& history, const TripOrder& order) {
   auto newest_first = history.loop_actions | std::views::reverse;
   const auto action = std::ranges::find(newest_first, order.issued_at,
                                         [](const auto& item) { return item->order.issued_at; });
   return action != newest_first.end() ? action->get() : nullptr;
 }
-
-}  // namespace
 
 bool is_radial_supply(const StateContext& context, const TablePointer& table,
                       const EventRecord& event) {
@@ -211,33 +210,6 @@ bool is_order_needed(const TelemetryContext& context, const TripOrder& order, Ti
   };
   const LoopAction* const action = find_loop_action(history, order);
   return action != nullptr && std::ranges::any_of(action->overloads, is_overloaded);
-}
-
-std::vector<FeederId> remove_unneeded_feeders(const EstimateContext& context,
-                                              const TripOrder& order,
-                                              std::vector<FeederId> feeders) {
-  const LoopAction* const action = find_loop_action(context.get_history(), order);
-  if (action == nullptr) {
-    return feeders;
-  }
-  const BreakerPositions& breakers = context.estimator.breakers;
-  double opened_mw = 0;
-  double connected_mw = 0;
-  for (const FeederId feeder : action->failed_feeders) {
-    connected_mw += breakers.get_load_mw(feeder);
-    if (!breakers.is_closed(feeder) && breakers.get_opening_time(feeder) >= order.issued_at) {
-      opened_mw += breakers.get_last_load_mw(feeder);
-    }
-  }
-  // In a silent area, the plan has replaced only a part of the suspect feeders' load.
-  double excess_mw = std::min(opened_mw, (1 - max_shed_error) * action->planned_mw - connected_mw);
-  // The next plan can add what this leaves out, whereas no trip can be undone.
-  std::ranges::stable_sort(feeders, std::greater{},
-                           [&](FeederId feeder) { return breakers.get_load_mw(feeder); });
-  for (; excess_mw > 0 && !feeders.empty(); feeders.pop_back()) {
-    excess_mw -= breakers.get_load_mw(feeders.back());
-  }
-  return feeders;
 }
 
 bool uses_real_version(std::span<const EventPointer> episode) {

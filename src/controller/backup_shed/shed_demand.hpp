@@ -38,11 +38,8 @@ ShedDemand make_manual_demand(const StateContext& context,
 /// executed it.
 bool is_order_needed(const TelemetryContext& context, const TripOrder& order, TimePoint now);
 
-/// The order's feeders that have not operated, without as much load as the targets that it replaces
-/// have shed since its plan.
-std::vector<FeederId> remove_unneeded_feeders(const EstimateContext& context,
-                                              const TripOrder& order,
-                                              std::vector<FeederId> feeders);
+/// Null at level_0, and for a manual shed.
+const LoopAction* find_loop_action(const History& history, const TripOrder& order);
 
 /// Whether the substations shed from the episode's recorded version. Otherwise its entry says
 /// nothing of the shed, and the local default commits no amount, so nothing is replaced.

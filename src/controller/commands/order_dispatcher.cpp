@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "controller/backup_shed/shed_demand.hpp"
+#include "controller/backup_shed/replacement_loop.hpp"
 #include "controller/commands/command_parameters.hpp"
 #include "controller/estimation/state_estimator.hpp"
 #include "controller/types/ticks.hpp"
@@ -122,7 +122,8 @@ void OrderDispatcher::queue_trip_orders(TimePoint now) {
     }
     std::vector<FeederId> feeders = order.feeders;
     std::erase_if(feeders, [&](FeederId feeder) { return has_operated(feeder, order.issued_at); });
-    queue_batch(batch, remove_unneeded_feeders(context_, order, std::move(feeders)), now);
+    queue_batch(batch, remove_unneeded_feeders(context_, registry_, order, std::move(feeders)),
+                now);
     if (order.unit_order) {
       queue_unit_parts(batch, now);
     }

@@ -43,6 +43,8 @@ Independent testers (models) noted these on release 0.3 and on the build after i
 - The audit takes a report's `lost_supply_kw` from the history. A false 0 would remove that event's due trips from its checks, so it needs a comparison with the plant (read).
 - Without real-time priority, a test's own load can stop the stall-free clock, and so hide lateness (read).
 - A frequency meter whose intervals alternate between 166 and 332 ms raises and clears `frequency_scan_slow` twice a second. The test bed has about ten of them at twice the rated size, since its ticks round their rate.
+- A make-up that cannot take the feeders of the next top-up, since their substation is dead, takes others. If that substation restarts and an event comes before the next table, both open (read).
+- The loss that a supply states behind a radial line is shed for with no gain (read).
 - A feeder that trips for another event ID than its entry's raises `shed_incomplete` for 100 ms.
 - In `tests/promises`, the restoration starts at 6 s on processes, and at 14 s in the simulator.
 - A fix of the two roster bugs passed their cases, but made `broad` seed 44 exceed its entry by the known storm across two tables. It was withdrawn.
@@ -86,6 +88,3 @@ These broke a promise in `ras-simulate` on release 0.3, commit 28c30d55. Any new
 | `units` | 41045, 41065, and 32005, in which a detector reported 60.3 MW for a loss of 52.4, 1.1 s after a step of the load |
 
 On commit f56aced7, `focused` 881014 has a trip at 281 ms and 881021 a wrong power, and `broad` 881002 and 881036 exceed a bound.
-
-On commit cfe6e0c0, `focused` 2 shed 331 MW for an entry of 294. A table had counted the deficit of a dead substation's targets, and so its next event topped that up with 37 MW. A make-up normally takes the same feeders,
-but their substation was dead too, so it took others. That substation restarted, the leader died before a table had counted the make-up, and the next event came 0.2 s later. No order could have been withheld in time.

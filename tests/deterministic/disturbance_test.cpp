@@ -80,6 +80,31 @@ TEST(Disturbance, ImportThatReturnsAfterTheRecloseWindowCausesNoOverfrequency) {
   EXPECT_KNOWN_BUG(run.findings.physical_outcome.max_frequency_hz <= 51.5);
 }
 
+/// The load that the backstops shed after four losses, of which the largest returns.
+double measure_repeated_shed_mw(int filter_ms) {
+  auto shed_mw = simulate_scenario(parse_scenario(fmt::format(R"(
+duration_s = 17
+grid = {{substations = 20, zones = 2, feeders = 100, contingencies = 10}}
+system = {{controllers = 1, telemetry_per_s = 1000}}
+step = [
+  {{at_s = 0, action = "set_meters", frequency_filter_ms = {}}},
+  {{at_s = 2.3, action = "trip", contingencies = [0, 1, 4, 5]}},
+  {{at_s = 10.3, action = "return_supply", contingencies = [0]}},
+])",
+                                                              filter_ms)))
+                     .findings.physical_outcome.shed_mw;
+  EXPECT_GT(shed_mw["table"], 0);
+  return shed_mw["frequency_loop"] + shed_mw["underfrequency"];
+}
+
+TEST(Disturbance, RecloseKeepsTheShedForTheSuppliesThatAreStillLost) {
+  EXPECT_EQ(measure_repeated_shed_mw(0), 0);
+}
+
+TEST(Disturbance, RecloseOnASlowMeterKeepsTheShedForTheSuppliesThatAreStillLost) {
+  EXPECT_KNOWN_BUG(measure_repeated_shed_mw(500) == 0);
+}
+
 TEST(Disturbance, LongerRecloseWindowCoversAnImportThatReturnsLate) {
   Scenario scenario = parse_scenario(R"(
 duration_s = 85

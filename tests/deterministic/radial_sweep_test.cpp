@@ -5,6 +5,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "grid/grid_file.hpp"
 #include "sim/deterministic/simulation.hpp"
 #include "sim/physics/grid_generator.hpp"
@@ -29,6 +31,21 @@ SweepStep make_trip(double time_s, ContingencyId id) {
 /// Returns every element, and closes every feeder.
 SweepStep make_return(double time_s) {
   return {time_s, R"(action = "close_by_hand")"};
+}
+
+std::string format_steps(std::initializer_list<SweepStep> steps, double start_s) {
+  std::string text;
+  for (const SweepStep& step : steps) {
+    text += fmt::format("\n{{at_s = {:.3f}, {}}},", start_s + step.time_s, step.action);
+  }
+  return text;
+}
+
+void scale_unit(Generator& unit, double scale) {
+  unit.output_mw *= scale;
+  unit.capacity_mw *= scale;
+  unit.participation *= scale;
+  unit.inertia_mw_s *= scale;
 }
 
 class RadialSweep : public testing::Test {
@@ -79,35 +96,68 @@ class RadialSweep : public testing::Test {
     }
   }
 
+  /// The main island's units supply the new load, less the output of a unit beside it.
+  void add_area(double load_mw, double unit_mw = 0) {
+    add_load_behind_line();
+    const auto bus = static_cast<std::uint32_t>(model_.buses.size() - 1);
+    for (FeederId feeder = 0; feeder < 3; ++feeder) {
+      load_mw -= model_.feeders[feeder].load_mw;
+    }
+    model_.feeders.push_back({.name = "Area", .bus = bus, .load_mw = load_mw});
+    auto units = model_.generators | std::views::filter(&Generator::participation);
+    double output_mw = 0;
+    for (const Generator& unit : units) {
+      output_mw += unit.output_mw;
+    }
+    for (Generator& unit : units) {
+      scale_unit(unit, 1 + (load_mw - unit_mw) / output_mw);
+    }
+    if (unit_mw > 0) {
+      Generator unit = units.front();
+      unit.bus = bus;
+      scale_unit(unit, unit_mw / unit.output_mw);
+      model_.generators.push_back(unit);
+    }
+  }
+
+  /// The load that the entries, the local default and their make-up have shed.
+  double measure_shed_mw(std::initializer_list<SweepStep> steps,
+                         Control control = Control::table) const {
+    auto shed_mw = play_steps(steps, 0.1, control).shed_mw;
+    return shed_mw["table"] + shed_mw["default"] + shed_mw["makeup"];
+  }
+
   testing::AssertionResult is_balanced(std::initializer_list<SweepStep> steps, double phase_s = 0.1,
                                        Control control = Control::table) const {
-    const double start_s = (control == Control::table ? 2 : 12) + phase_s;
-    std::string text =
-        control == Control::local_default ? R"({at_s = 0, action = "kill", nodes = "controllers"},)"
-        : control == Control::roster
-            ? R"({at_s = 0, action = "partition", nodes = "controllers", from = ["zone:0", "zone:1"]},)"
-            : "";
-    for (const SweepStep& step : steps) {
-      text += fmt::format("\n{{at_s = {:.3f}, {}}},", start_s + step.time_s, step.action);
-    }
-    const TemporaryDirectory directory;
-    save_grid(model_, directory.get_path() / "grid.json");
-    audit::PhysicalOutcome outcome =
-        simulate_scenario(parse_scenario(fmt::format(R"(
-duration_s = {:.3f}
-grid = {{case = "{}/grid.json"}}
-system = {{controllers = 3, telemetry_per_s = 1000}}
-step = [{}])",
-                                                     start_s + std::rbegin(steps)->time_s + 4,
-                                                     directory.get_path().string(), text)))
-            .findings.physical_outcome;
+    audit::PhysicalOutcome outcome = play_steps(steps, phase_s, control);
     const double backstop_mw =
         outcome.shed_mw["frequency_loop"] + outcome.shed_mw["underfrequency"];
     const double min_hz = outcome.min_frequency_hz.value_or(0);
     const double max_hz = outcome.max_frequency_hz.value_or(0);
     return testing::AssertionResult(backstop_mw == 0 && min_hz > 49.15 && max_hz < 50.6)
            << fmt::format("{:.2f} to {:.2f} Hz, with {:.0f} MW by the backstops, for {}", min_hz,
-                          max_hz, backstop_mw, text);
+                          max_hz, backstop_mw, format_steps(steps, phase_s));
+  }
+
+  audit::PhysicalOutcome play_steps(std::initializer_list<SweepStep> steps, double phase_s,
+                                    Control control) const {
+    const double start_s = (control == Control::table ? 2 : 12) + phase_s;
+    std::string text =
+        control == Control::local_default ? R"({at_s = 0, action = "kill", nodes = "controllers"},)"
+        : control == Control::roster
+            ? R"({at_s = 0, action = "partition", nodes = "controllers", from = ["zone:0", "zone:1"]},)"
+            : "";
+    text += format_steps(steps, start_s);
+    const TemporaryDirectory directory;
+    save_grid(model_, directory.get_path() / "grid.json");
+    return simulate_scenario(parse_scenario(fmt::format(R"(
+duration_s = {:.3f}
+grid = {{case = "{}/grid.json"}}
+system = {{controllers = 3, telemetry_per_s = 1000}}
+step = [{}])",
+                                                        start_s + std::rbegin(steps)->time_s + 4,
+                                                        directory.get_path().string(), text)))
+        .findings.physical_outcome;
   }
 
   GridModel model_ = generate_grid({20, 2, 100, 10}, 1);
@@ -148,6 +198,30 @@ TEST_P(RadialSweepOfControls, ImportAfterItsLine) {
   for (const double gap_s : {0.03, 0.2, 1.0}) {
     EXPECT_TRUE(is_balanced({make_trip(0, line), make_trip(gap_s, import)}, 0.1, GetParam()));
   }
+}
+
+TEST_P(RadialSweepOfControls, LineThatFeedsItsAreaShedsNothing) {
+  add_area(300);
+  EXPECT_EQ(measure_shed_mw({make_trip(0, line)}, GetParam()), 0);
+}
+
+TEST_P(RadialSweepOfControls, ImportThatRunsDownBehindItsOpenLineAddsNothing) {
+  add_area(150, 30);
+  const SweepStep run_down{0.05, R"(action = "run_down", contingencies = [0], duration_s = 1)"};
+  EXPECT_LE(measure_shed_mw({make_trip(0, line), run_down}, GetParam()),
+            1.05 * measure_shed_mw({make_trip(0, line), make_trip(0.05, import)}, GetParam()));
+}
+
+TEST_F(RadialSweep, LineWhoseFlowHasReversedAddsNothingOnTheLocalDefault) {
+  add_area(100);
+  EXPECT_EQ(measure_shed_mw({make_trip(0, import), make_trip(1.2, line)}, Control::local_default),
+            measure_shed_mw({make_trip(0, import), make_trip(1.8, line)}, Control::local_default));
+}
+
+TEST_F(RadialSweep, LineHasItsImportsShedAtAReducedGain) {
+  const SweepStep gain{0, R"(action = "set_settings", gain_scale = 0.7)"};
+  EXPECT_LE(measure_shed_mw({gain, make_trip(4, line)}),
+            1.05 * measure_shed_mw({gain, make_trip(4, import)}));
 }
 
 TEST_F(RadialSweep, ImportAfterItsLineHasReclosed) {
@@ -218,6 +292,20 @@ TEST_F(RadialSweep, LineAfterTheDispatchHasAbsorbedItsReturn) {
   const SweepStep redispatch{4, R"(action = "restore", repeat = false)"};
   remove_monitoring(import);
   EXPECT_KNOWN_BUG(is_balanced({make_trip(0, line), redispatch, make_trip(5, line)}, 1.75));
+}
+
+TEST_F(RadialSweep, ImportWhoseDetectorsHaveNotHeardItsLineAddsNothing) {
+  add_area(150);
+  const std::size_t site = model_.detector_sites.size();
+  model_.detector_sites.push_back(model_.detector_sites[model_.contingencies[line].detector_site]);
+  model_.contingencies[import].detector_site = site;
+  const std::size_t line_site = model_.contingencies[line].detector_site;
+  const SweepStep partition{
+      0, fmt::format(R"(action = "partition", nodes = ["detector:{}", "detector:{}"], )"
+                     R"(from = ["detector:{}", "detector:{}"])",
+                     2 * site, 2 * site + 1, 2 * line_site, 2 * line_site + 1)};
+  EXPECT_KNOWN_BUG(measure_shed_mw({partition, make_trip(0.1, line), make_trip(0.13, import)}) <=
+                   1.05 * measure_shed_mw({make_trip(0.1, line), make_trip(0.4, import)}));
 }
 
 TEST_F(RadialSweep, CircuitAfterItsParallelHasReclosed) {

@@ -1,12 +1,14 @@
-# A make-up was repeated after its targets had opened
+# A make-up was repeated after other feeders had made up for its failures
 
-**Found by** reading the code, while a seed of the simulator was diagnosed. That seed had [another cause](../../leads.md#undiagnosed-seeds).
+**Found by** the simulator: `focused` seed 2, on commit cfe6e0c0.
 
-**How it showed.** In a test, five of eight failed targets opened after the order for their replacement, whose first copies were lost. Its repeats took the shed to 582 MW, for an entry of 524.
+**How it showed.** Five events shed 331 MW for an entry of 294. A make-up for a dead substation lost its first copies, and the leader died. The next event used a newer table, whose top-up replaced the same targets with 37 MW.
+The followers then repeated the order.
 
-**Cause.** An order was repeated whole for 1.5 s, whatever the targets that it replaced had done since.
+**Cause.** An order was repeated whole for 1.5 s, whatever had opened since its plan. A make-up normally takes the feeders of the next top-up, but their substation had been down too.
 
-**Fix.** Each repeat leaves out the smallest feeders, until they cover the load of the targets that have opened. It never falls under the failed load that is still connected by more than 5% and one feeder.
-Ending the whole order was the other option, but then one slow breaker would delay the replacement of a dead zone.
+**Fix.** Each repeat leaves out the smallest feeders, until they cover what has opened since for the same failures. Ending the whole order was the other option, but then one slow breaker would delay the replacement of a dead zone.
 
-**Test.** `Makeup.RepeatedOrderLeavesOutTheTargetsThatHaveOpenedSinceItsPlan`.
+**Wrong guesses.** I first blamed two targets that opened late. That was a bug too, 582 MW for 524 in a test, but not this seed's. The second version counted the top-up by the meters alone, so a controller that had just restarted sent the order.
+
+**Tests.** `RandomSeeds` with that seed, and `Makeup.RepeatedOrderLeavesOutTheTargetsThatHaveOpenedSinceItsPlan`.

@@ -188,7 +188,12 @@ std::vector<FeederId> remove_unneeded_feeders(const EstimateContext& context,
   const auto sum_opened_mw = [&](std::span<const FeederId> candidates) {
     double opened_mw = 0;
     for (const FeederId feeder : candidates) {
-      if (!breakers.is_closed(feeder) && breakers.get_opening_time(feeder) >= order.issued_at) {
+      // A controller that has restarted has only the record, and one with no leader only the meter.
+      const auto trip = context.estimator.openings.find_trip_record(feeder, order.issued_at);
+      if (trip && trip->outcome == TripOutcome::tripped) {
+        opened_mw += breakers.screen_recorded_mw(feeder, trip->load_mw);
+      } else if (!breakers.is_closed(feeder) &&
+                 breakers.get_opening_time(feeder) >= order.issued_at) {
         opened_mw += breakers.get_last_load_mw(feeder);
       }
     }

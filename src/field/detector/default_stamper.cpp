@@ -179,10 +179,12 @@ std::optional<std::int32_t> DefaultStamper::find_line_flow_kw(const EventRecord&
     return line.power_kw;
   }
   // A report of 0 would count as the nominal flow.
+  const std::int64_t sign = *earlier_kw < 0 ? -1 : 1;
   const std::int64_t flow_kw =
-      std::max({std::min(std::abs(*earlier_kw) - older_kw, std::abs(*line.power_kw) + shared_kw),
-                std::int64_t{std::abs(latest_kw)}, std::int64_t{1}});
-  return (*earlier_kw < 0 ? -1 : 1) * convert_to_default_kw(static_cast<double>(flow_kw) / 1000);
+      std::max({std::min(sign * *earlier_kw - older_kw, sign * *line.power_kw + shared_kw),
+                sign * latest_kw, std::int64_t{1}});
+  return static_cast<std::int32_t>(sign) *
+         convert_to_default_kw(static_cast<double>(flow_kw) / 1000);
 }
 
 std::int64_t DefaultStamper::compute_loss_kw(const EventRecord& report) const {

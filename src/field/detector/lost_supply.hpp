@@ -39,6 +39,8 @@ class LostSupplyFinder {
     TimePoint measured_at{};
     /// The report is of a further line.
     bool is_of_line = false;
+    /// Each has reported a flow into the area, so their opening has left a surplus.
+    bool is_feeding_area = true;
   };
 
   bool has_returned_since(ContingencyId contingency, TimePoint time) const;
@@ -57,6 +59,8 @@ class LostSupplyFinder {
   void add_line(const EventRecord& line, Separation& separation) const;
   /// Whether the element has supplied the main island again since the line opened.
   bool is_reconnected(const EventRecord& line) const;
+  /// Whether the element's output was falling when the line opened.
+  bool was_running_down(const Separation& separation) const;
   /// The share of the report's loss that is left if the lines' events count counted_kw.
   double compute_missing_share(const Separation& separation, double counted_kw) const;
   /// Whether the element's latest event is a recovery that is open against table_.

@@ -15,7 +15,21 @@ namespace {
 /// Two measurements of one power agree to within this share.
 constexpr double max_meter_error = 0.02;
 
-/// The supply that the table's rule counts for event, after the earlier events that are open.
+/// The contingency's gain, but at most 1.
+double compute_gain(const CachedTable& table, ContingencyId id) {
+  const CommonSection& common = table.content->common;
+  if (id >= common.contingencies.size()) {
+    return 1;
+  }
+  const ContingencyRule& rule = common.contingencies[id];
+  const RadialSupply* const line = find_radial_supply(table.header.radial_supplies, id);
+  const double power_kw = line != nullptr ? line->supply_kw : static_cast<double>(rule.power_kw);
+  const double supply_kw = static_cast<double>(rule.supply) * common.unit_w / 1000;
+  return supply_kw > 0 && supply_kw < power_kw ? supply_kw / power_kw : 1;
+}
+
+/// The supply that the table's rule counts for event, after the earlier events that are open. It
+/// is without the gain, as the measured powers are.
 double compute_added_supply_kw(const CachedTable& table, const EventLog& events,
                                const EventRecord& event) {
   const CommonSection& common = table.content->common;
@@ -28,7 +42,7 @@ double compute_added_supply_kw(const CachedTable& table, const EventLog& events,
   }
   const double earlier_kw = balance.sum_supply_kw(common);
   balance.add_event(common, event);
-  return balance.sum_supply_kw(common) - earlier_kw;
+  return (balance.sum_supply_kw(common) - earlier_kw) / compute_gain(table, event.id.contingency);
 }
 
 /// Whether the element is behind the line, or behind a circuit that the line has taken over from.
@@ -106,6 +120,7 @@ void LostSupplyFinder::add_line(const EventRecord& line, Separation& separation)
     return;
   }
   double flow_kw = supply->convert_to_supply_kw(line.power_kw.value_or(0));
+  separation.is_feeding_area &= flow_kw < 0;
   // The flow can still include the supplies that were lost just before.
   for (const EventRecord& earlier : events_.find_events_since(line.detected_at - max_line_delay)) {
     if (earlier.detected_at < line.detected_at && !adds_no_deficit(earlier) &&
@@ -153,20 +168,34 @@ bool LostSupplyFinder::is_reconnected(const EventRecord& line) const {
          2000 * std::abs(flow_mw) > std::abs(report_.power_kw.value_or(INT32_MAX));
 }
 
+bool LostSupplyFinder::was_running_down(const Separation& separation) const {
+  const ContingencyId id = report_.id.contingency;
+  const auto events = events_.find_events_since(separation.measured_at);
+  const auto step = std::ranges::find_if(events, [&](const EventRecord& event) {
+    return event.id.contingency == id && get_step_kind(event) == StepKind::partial_loss;
+  });
+  const EventRecord& first = step != events.end() ? *step : report_;
+  if (!first.remaining_kw) {
+    return false;
+  }
+  const TimePoint opened_at = separation.line->detected_at;
+  const double output_mw =
+      losses_.find_past_power_mw(id, now_.monotonic - (now_.time - opened_at), now_.monotonic)
+          .value_or(0);
+  return first.detected_at <= opened_at ||
+         1000 * output_mw < (1 - max_meter_error) * first.power_kw.value_or(INT32_MAX);
+}
+
 double LostSupplyFinder::compute_missing_share(const Separation& separation,
                                                double counted_kw) const {
   const ContingencyId id = report_.id.contingency;
-  const auto is_own_step = [&](const EventRecord& event) {
-    return event.id.contingency == id && get_step_kind(event) == StepKind::partial_loss;
-  };
   // What a steady supply has brought to the main island is the line's flow, whatever load is behind
   // that. The line's value can lack a recent return, and no report has the last part of a run-down.
   const double power_kw = std::abs(static_cast<double>(report_.power_kw.value_or(0)));
   const bool is_steady =
-      counted_kw > 0 && !report_.remaining_kw &&
-      (2 * separation.flow_kw >= power_kw || !has_returned_since(id, separation.measured_at)) &&
-      std::ranges::none_of(events_.find_events_since(separation.measured_at), is_own_step);
-  const double lost_kw = std::max({1.0, separation.flow_kw, is_steady ? 0 : power_kw});
+      (counted_kw > 0 || separation.is_feeding_area) && !was_running_down(separation) &&
+      (2 * separation.flow_kw >= power_kw || !has_returned_since(id, separation.measured_at));
+  const double lost_kw = std::max(separation.flow_kw, is_steady ? 0 : std::max(1.0, power_kw));
   if (lost_kw <= (is_steady ? max_flow_ratio : 1 + max_meter_error) * counted_kw) {
     return 0;
   }

@@ -1,11 +1,14 @@
 #include "field/substation/overfrequency_relay.hpp"
 
 #include <cmath>
+#include <map>
 #include <numbers>
 
 #include "base/time_units.hpp"
 #include "field/substation/substation_parameters.hpp"
+#include "scheme/protocol/balance_step.hpp"
 #include "scheme/protocol/timing.hpp"
+#include "scheme/table/default_rule.hpp"
 
 namespace ras {
 namespace {
@@ -22,6 +25,8 @@ constexpr double gain_per_hz_s = 1;
 /// A larger excess comes from a supply's return, whose rise leaves under a second on a slow meter.
 constexpr double steep_excess_hz = 0.5;
 constexpr double steep_gain_per_hz_s = 4;
+/// No single scan closes more of the shed than this, so the next one can show the effect.
+constexpr double max_step = 0.5;
 constexpr double min_slope_hz_per_s = 0.01;
 /// Above this there is no time to rule out a swing.
 constexpr double urgent_pu = 1.02;
@@ -67,6 +72,24 @@ bool OverfrequencyRelay::can_be_swing(const Measurement& latest) const {
          high_count > 1;
 }
 
+double OverfrequencyRelay::compute_largest_share(std::span<const EventRecord> events,
+                                                 TimePoint now) const {
+  std::map<ContingencyId, double> losses_kw;
+  double total_kw = 0;
+  double largest_kw = 0;
+  for (const EventRecord& event : events) {
+    const ContingencyId id = event.id.contingency;
+    if (id < settings_.contingencies.size() && !adds_no_deficit(event) &&
+        now - event.detected_at < std::chrono::milliseconds(settings_.reclose_window_ms)) {
+      const auto loss_kw = static_cast<double>(compute_counted_loss_kw(
+          settings_.contingencies[id], std::abs(get_step_kw(event).value_or(0))));
+      total_kw += loss_kw;
+      largest_kw = std::max(largest_kw, losses_kw[id] += loss_kw);
+    }
+  }
+  return total_kw > 0 ? largest_kw / total_kw : 1;
+}
+
 bool OverfrequencyRelay::add_measurement(Measurement latest) {
   const Measurement earlier = measurements_.back();
   if (latest.frequency_hz <= earlier.frequency_hz) {
@@ -86,7 +109,8 @@ bool OverfrequencyRelay::add_measurement(Measurement latest) {
 }
 
 std::vector<FeederId> OverfrequencyRelay::select_feeders(const PointSample& frequency,
-                                                         Duration measured_at, TimePoint now) {
+                                                         Duration measured_at, TimePoint now,
+                                                         std::span<const EventRecord> events) {
   if (const bool is_plausible =
           frequency.is_valid &&
           frequency.value < max_plausible_pu * settings_.nominal_millihertz / 1000;
@@ -108,14 +132,18 @@ std::vector<FeederId> OverfrequencyRelay::select_feeders(const PointSample& freq
   const double excess_hz = measurements_.back().excess_hz;
   const double rate_per_s = min_rate_per_s + gain_per_hz_s * excess_hz +
                             steep_gain_per_hz_s * std::max(0.0, excess_hz - steep_excess_hz);
+  const Duration step_time = std::min(interval, SubstationParameters::max_measurement_gap);
+  // The shed for the supplies that are still lost is no surplus.
+  const double step = has_picked_up ? std::min(max_step, rate_per_s * to_seconds(step_time)) *
+                                          compute_largest_share(events, now)
+                                    : 0;
   std::vector<FeederId> feeders;
   for (std::size_t index = 0; index < integrals_.size(); ++index) {
     const FeederId feeder = breakers_.get_feeders()[index];
     if (!is_reclosable(feeder, now)) {
       integrals_[index] = 0;
     } else if (has_picked_up) {
-      integrals_[index] +=
-          rate_per_s * to_seconds(std::min(interval, SubstationParameters::max_measurement_gap));
+      integrals_[index] += step;
       if (integrals_[index] > get_closing_integral(feeder)) {
         feeders.push_back(feeder);
         alarm_ends_at_ = measured_at + SubstationParameters::overfrequency_alarm_duration;

@@ -27,9 +27,9 @@ class OverfrequencyRelay {
   /// The snapshot time of the local default, which changes with the settings.
   void set_default_time(TimePoint time) { default_time_ = time; }
 
-  /// Returns the feeders to close. measured_at is monotonic.
+  /// Returns the feeders to close. measured_at is monotonic, and events are those of the event log.
   std::vector<FeederId> select_feeders(const PointSample& frequency, Duration measured_at,
-                                       TimePoint now);
+                                       TimePoint now, std::span<const EventRecord> events = {});
   bool has_operated_recently(Duration monotonic) const { return monotonic < alarm_ends_at_; }
 
  private:
@@ -43,6 +43,8 @@ class OverfrequencyRelay {
   bool add_measurement(Measurement latest);
   double compute_excess_hz(const Measurement& earlier, const Measurement& latest) const;
   bool can_be_swing(const Measurement& latest) const;
+  /// The largest supply's share of the losses whose shed can be reclosed; 1 if none is known.
+  double compute_largest_share(std::span<const EventRecord> events, TimePoint now) const;
   bool is_reclosable(FeederId feeder, TimePoint now) const;
 
   const BreakerBank& breakers_;

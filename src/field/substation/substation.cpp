@@ -332,7 +332,8 @@ void SubstationNode::process_frequency(const PointSample& frequency, TimePoint r
   const Duration measured_at = clock_.get_monotonic(received_at);
   // The relay's alarm would report a reclose that the gate has blocked.
   if (!outputs_.is_blocking()) {
-    for (const FeederId feeder : overfrequency_relay_.select_feeders(frequency, measured_at, now)) {
+    for (const FeederId feeder :
+         overfrequency_relay_.select_feeders(frequency, measured_at, now, events_.get_events())) {
       breakers_.close(feeder, now, outputs_);
     }
   }

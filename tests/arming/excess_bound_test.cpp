@@ -34,6 +34,7 @@ class ExcessBoundTest : public ArmingTest, public testing::WithParamInterface<st
 
   std::vector<FeederUse> list_uses() const {
     std::vector<FeederUse> uses;
+    uses.reserve(point.feeder_mw.size());
     for (const double load_mw : point.feeder_mw) {
       uses.push_back(load_mw > 0 ? FeederUse::available : FeederUse::unavailable);
     }

@@ -68,7 +68,7 @@ TEST(ProbeSchedule, RateDoesNotGrowWithTheGridInAColdStart) {
   EXPECT_THAT(count_probes_by_second(schedule, 60), testing::Each(20));
   // With no table, it still reaches every substation before that one's timeout.
   const std::vector<std::size_t> counts = count_probes_by_second(schedule, 61);
-  EXPECT_GE(std::accumulate(counts.begin(), counts.end(), 0U), 8000);
+  EXPECT_GE(std::accumulate(counts.begin(), counts.end(), std::size_t{0}), 8000);
 }
 
 TEST(ProbeSchedule, DetectorWithManyTargetsSweepsFastOnce) {

@@ -9,6 +9,6 @@ The followers then repeated the order.
 
 **Fix.** Each repeat leaves out the smallest feeders, until they cover what has opened since for the same failures. Ending the whole order was the other option, but then one slow breaker would delay the replacement of a dead zone.
 
-**Wrong guesses.** I first blamed two targets that opened late. That was a bug too, 582 MW for 524 in a test, but not this seed's. The second version counted the top-up by the meters alone, so a controller that had just restarted sent the order.
+**Wrong guesses.** I first blamed two targets that opened late. That was a bug too, 582 MW for 524 in a test, but not this seed's. With the top-up counted, a controller that had just restarted still sent the whole order: it knew nothing of the last second. Such a follower now leaves the order to the others.
 
 **Tests.** `RandomSeeds` with that seed, and `Makeup.RepeatedOrderLeavesOutTheTargetsThatHaveOpenedSinceItsPlan`.

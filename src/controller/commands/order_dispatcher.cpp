@@ -61,6 +61,7 @@ void OrderDispatcher::discard_signatures() {
 
 void OrderDispatcher::advance(TimePoint now) {
   is_expedited_ = false;
+  started_at_ = std::min(started_at_, now);
   // A new event voids a restoration, and the orders that are queued for it.
   if (!queue_.empty() && now < registry_.get_latest_loss_time(now) + timing::event_life) {
     std::erase_if(queue_, [](const OutgoingMessage& queued) {
@@ -116,7 +117,10 @@ void OrderDispatcher::queue_trip_orders(TimePoint now) {
     }
     const OrderBatch batch = make_trip_batch(context_.get_model(), order);
     endorser_.endorse(batch.statement, now);
+    // A follower that has restarted does not know what has opened since the order.
     if (!has_started(order.issued_at, CommandParameters::trip_follower_delay, now) ||
+        (order.replaced_event && order.issued_at < started_at_ &&
+         !context_.consensus.is_ready_leader) ||
         !is_order_needed(context_, order, now)) {
       continue;
     }

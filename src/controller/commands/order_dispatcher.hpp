@@ -63,6 +63,8 @@ class OrderDispatcher {
 
   Context context_;
   const EventRegistry& registry_;
+  /// The time of the first call of advance.
+  TimePoint started_at_ = no_deadline;
   const RestorationPlanner& restorations_;
   DetailsCache& details_cache_;
   Endorser& endorser_;

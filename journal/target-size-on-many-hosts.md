@@ -30,3 +30,18 @@ an earlier measurement of release 0.3, which had 1,050 ms. The times are in ms, 
 
 At the stretch size, on 33 machines with a power cut and a partition, 0c1dae08 collapsed. Half of the nodes needed over 36 s for their first table, repairs flooded the protection class,
 459 trips used the local default, and one event used two versions. The leader's table took 1,386 ms.
+
+## Halfway
+
+Commit cfe6e0c0 has the deltas, the kept network analysis and the new bound on the excess. These hosts were quiet: none lost over half a core. Both runs kept every promise.
+
+| run | the leader's steady table | within 10 s of a step | between pushes | a trip above its path | CPU ms in a period: substation, detector | their kbit/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| A | 267, 386, 830 | 401, 637, 790 | 2,000, 2,195, 2,418 | 3.4, 77, 81 | 7.5, 12.2 | 372, 693 |
+| B | 270, 397, 650 | 332, 636, 973 | 2,000, 2,065, 2,689 | 3.7, 4.0, 4.3 | 8.6, 16.1 | 204, 849 |
+
+The stretch size ran on 2a114e49, with quiet hosts too. Its cold start converged: half of the nodes were armed in 2.0 s, and 90% in 4.8 s. But the push of 1.7 million copies on each plane then saturated the 27 field hosts,
+at 85% of their CPU, and their emulators delivered notices up to 1.2 s late. Most substations were degraded by the first loss. Of 1,247 due trips, 554 were late or missing, three checks of P1 failed, and one shed was 72 MW for 324.
+No trip was repeated and no record was lost. So a fourth question needs more machines:
+
+4. With 300 substations on a host in place of 500, on 48 machines, does the scheme itself carry the stretch size?

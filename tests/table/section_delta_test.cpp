@@ -6,6 +6,7 @@
 
 #include "random_table.hpp"
 #include "scheme/table/compression.hpp"
+#include "scheme/table/table_codec.hpp"
 
 namespace ras {
 namespace {
@@ -60,6 +61,53 @@ TEST(SectionDelta, SmallChangeCostsUnderTwoBytes) {
   std::rotate(content.begin(), content.begin() + 30'000, content.end());
   EXPECT_LT(encode_section_delta(base, content).size(), 2 * content.size() / 10);
   EXPECT_LT(encode_section_delta(base, base).size(), 30);
+}
+
+/// Lists of pairs and triples. With a seed above 0, one term in 20 is absent, one in 20 is new, and
+/// one in 20 has another weight.
+Bytes make_storm_section(std::uint32_t seed) {
+  constexpr ContingencyId contingency_count = 200;
+  std::mt19937 random;
+  std::mt19937 changes(seed);
+  CommonSection common{.contingencies = std::vector<ContingencyRule>(contingency_count),
+                       .uses_running_maximum = true};
+  const auto offer_term = [&](const ContingencySet& set) {
+    const bool is_listed = random() % 2 == 0;
+    const std::uint32_t weight = 1 + random() % 14;
+    const std::uint32_t draw = seed == 0 ? 2 : changes() % 20;
+    if (is_listed != (draw == 0)) {
+      common.storm.terms.push_back({set, weight + (draw == 1 ? 1 : 0)});
+    }
+  };
+  for (ContingencyId first = 0; first + 3 < contingency_count; ++first) {
+    for (ContingencyId last = first + 3; last < contingency_count; ++last) {
+      offer_term({first, last});
+      offer_term({first, first + 1 + last % 2, last});
+    }
+  }
+  std::ranges::sort(common.storm.terms);
+  return *decompress_section(encode_common_section(common));
+}
+
+TEST(SectionDelta, ChangedTermCostsUnderTenBits) {
+  const Bytes base = make_storm_section(0);
+  const Bytes content = make_storm_section(1);
+  const Bytes delta = encode_section_delta(base, content);
+  EXPECT_EQ(apply_section_delta(base, delta), content);
+  constexpr std::size_t change_count = 200 * 200 / 2 * 3 / 20;
+  EXPECT_LT(8 * delta.size(), 10 * change_count);
+}
+
+TEST(SectionDelta, AlteredMergesGiveAtMostTheStatedSize) {
+  const Bytes base = make_storm_section(0);
+  const Bytes content = make_storm_section(1);
+  const Bytes original = *decompress_section(encode_section_delta(base, content));
+  EXPECT_TRUE(rc::check([&] {
+    Bytes edits = original;
+    edits[draw_number(3, edits.size())] = draw_number(0, 256);
+    RC_ASSERT(apply_section_delta(base, compress_bytes(edits)).value_or(content).size() ==
+              content.size());
+  }));
 }
 
 TEST(SectionDelta, RejectsAShortBaseAndAMalformedFrame) {

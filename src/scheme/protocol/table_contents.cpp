@@ -64,7 +64,10 @@ std::optional<TableDelta> make_table_delta(const TableImage& base, const TableIm
     delta.content_roots[section] = hash_section_content(manifest, section, *content).get_root();
   });
   const std::size_t min_saved_count = std::max(min_saved_fragment_count, fragment_count / 4);
-  return count_pushed_fragments(result) + min_saved_count <= fragment_count
+  // With longer proofs, a fragment would leave no room for the members of a FragmentRelay.
+  const std::size_t max_count =
+      max_delta_leaf_count / 2 - std::min(section_count, max_delta_leaf_count / 2);
+  return count_pushed_fragments(result) <= std::min(fragment_count - min_saved_count, max_count)
              ? std::move(result.delta)
              : std::nullopt;
 }

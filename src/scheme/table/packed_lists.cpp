@@ -3,11 +3,11 @@
 #include <bit>
 #include <utility>
 
+#include "scheme/table/term_list_delta.hpp"
+
 namespace ras {
 namespace {
 
-/// The lower tags are those of feeders. A list of terms adds 3 * pivot + size - 1.
-constexpr std::uint64_t first_term_tag = 2;
 constexpr std::uint8_t empty_list = 0;
 
 std::uint64_t encode_weight(std::uint32_t weight, WeightCode code) {
@@ -169,7 +169,7 @@ PackedConstraints::PackedConstraints(ColumnReader& reader, std::size_t first_col
     } else if (key / ContingencySet::max_size <= UINT32_MAX) {
       term_lists_.push_back({static_cast<ContingencyId>(key / ContingencySet::max_size),
                              static_cast<std::uint32_t>(list.get_position() - lists_.data()),
-                             static_cast<std::uint32_t>(key % ContingencySet::max_size + 1)});
+                             static_cast<std::uint32_t>(get_tagged_term_size(tag))});
     } else {
       reader.require(false);
     }

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "scheme/table/compression.hpp"
-#include "scheme/table/number_list.hpp"
+#include "scheme/table/term_list_delta.hpp"
 
 namespace ras {
 namespace {
@@ -20,12 +20,23 @@ enum EditKind : std::uint8_t {
   insert_edit,
   /// Moves in the base by the next of the distances.
   seek_edit,
+  /// Copies the rest of a list of pairs, with length of the term_changes.
+  pair_merge_edit,
+  triple_merge_edit,
   edit_kind_count,
 };
 
 /// In the order of the frame. All but the literals are number lists. The first starts with the size
 /// of the content, and then has the number of bytes to copy before each edit, and after the last.
-enum DeltaPart : std::uint8_t { copy_lengths, edits, residuals, distances, literals, part_count };
+enum DeltaPart : std::uint8_t {
+  copy_lengths,
+  edits,
+  residuals,
+  distances,
+  first_merge_part,
+  literals = first_merge_part + std::uint8_t{merge_part_count},
+  part_count,
+};
 
 /// An alignment is judged by this many bytes.
 constexpr std::ptrdiff_t window_size = 32;
@@ -85,6 +96,20 @@ class DeltaWriter {
     append_number(parts_[distances], encode_zigzag(distance));
   }
 
+  /// Follows a copy of copy_length bytes. Returns false, and does neither, unless
+  /// append_term_changes accepts the lists.
+  bool merge_terms(std::size_t copy_length, ByteView base, ByteView content,
+                   std::size_t member_count) {
+    const std::size_t change_count =
+        append_term_changes(base, content, member_count,
+                            std::span(parts_).subspan<first_merge_part, merge_part_count>());
+    if (change_count > 0) {
+      copy_bytes(copy_length);
+      extend_edit(member_count == 1 ? pair_merge_edit : triple_merge_edit, change_count);
+    }
+    return change_count > 0;
+  }
+
   Bytes finish_frame() {
     finish_edit();
     append_number(parts_[copy_lengths], copy_length_);
@@ -96,7 +121,7 @@ class DeltaWriter {
 
  private:
   void extend_edit(EditKind kind, std::size_t length) {
-    if (length_ == 0 || copy_length_ > 0 || kind != kind_ || kind == seek_edit) {
+    if (length_ == 0 || copy_length_ > 0 || kind != kind_ || kind >= seek_edit) {
       finish_edit();
       append_number(parts_[copy_lengths], std::exchange(copy_length_, 0));
       kind_ = kind;
@@ -141,6 +166,9 @@ class DeltaEncoder {
            ++source_) {
         ++target_;
       }
+      if (target_ < content_size_ && merge_term_list(start)) {
+        continue;
+      }
       writer_.copy_bytes(target_ - start);
       if (target_ < content_size_) {
         write_edit(choose_edit());
@@ -180,6 +208,43 @@ class DeltaEncoder {
 
   int score_offsets(std::ptrdiff_t source, std::ptrdiff_t target) const {
     return score_alignment(&base_[source], &content_[target]);
+  }
+
+  /// With its terminator. It is empty if there is none.
+  static ByteView find_list_rest(ByteView bytes, std::ptrdiff_t offset) {
+    const auto terminator = std::find(bytes.begin() + offset, bytes.end(), 0);
+    return terminator == bytes.end() ? ByteView{}
+                                     : ByteView(bytes.begin() + offset, terminator + 1);
+  }
+
+  /// If the equal bytes since copy_start include the tag of a list of terms that differs at
+  /// target_, this writes them and the list.
+  bool merge_term_list(std::ptrdiff_t copy_start) {
+    std::ptrdiff_t list_start = target_;
+    while (list_start > copy_start && content_[list_start - 1] != 0) {
+      --list_start;
+    }
+    const bool is_list_start = list_start > 0 && content_[list_start - 1] == 0;
+    const ByteView list = is_list_start ? find_list_rest(content_, list_start) : ByteView{};
+    if (list.empty()) {
+      return false;
+    }
+    NumberReader reader(list.data());
+    const std::size_t term_size = get_tagged_term_size(reader.read_number());
+    const std::ptrdiff_t target = reader.get_position() - content_.data();
+    if (term_size < 2 || target > target_) {
+      return false;
+    }
+    const std::ptrdiff_t source = source_ - (target_ - target);
+    const ByteView old_items = find_list_rest(base_, source);
+    const ByteView items = list.subspan(target - list_start);
+    if (old_items.empty() ||
+        !writer_.merge_terms(target - copy_start, old_items, items, term_size - 1)) {
+      return false;
+    }
+    source_ = source + std::ssize(old_items) - 1;
+    target_ = target + std::ssize(items) - 1;
+    return true;
   }
 
   Edit choose_edit() const {
@@ -263,6 +328,8 @@ std::optional<Bytes> apply_section_delta(ByteView base, ByteView delta) {
   NumberReader edit_list = take_number_list(literal_bytes);
   NumberReader residual_list = take_number_list(literal_bytes);
   NumberReader distance_list = take_number_list(literal_bytes);
+  std::array merge_parts = {take_number_list(literal_bytes), take_number_list(literal_bytes),
+                            take_number_list(literal_bytes), take_number_list(literal_bytes)};
   const std::uint64_t content_size = copy_length_list.read_number();
   if (content_size > max_section_size) {
     return std::nullopt;
@@ -280,6 +347,20 @@ std::optional<Bytes> apply_section_delta(ByteView base, ByteView delta) {
   };
   std::uint64_t source = 0;
   std::uint64_t literal_offset = 0;
+  Bytes items;
+  const auto merge_terms = [&](std::size_t member_count, std::uint64_t change_count) {
+    ByteView rest = base.subspan(source);
+    NumberReader list = take_number_list(rest);
+    const std::uint8_t* const list_start = list.get_position();
+    items.clear();
+    std::uint64_t offset = 0;
+    const bool is_valid =
+        list.has_next() &&
+        apply_term_changes(list, member_count, change_count, merge_parts, items) &&
+        copy_bytes(items, offset, items.size());
+    source += list.get_position() - list_start;
+    return is_valid;
+  };
   while (copy_bytes(base, source, copy_length_list.read_number())) {
     if (!edit_list.has_next()) {
       return target == content_size ? std::optional(std::move(content)) : std::nullopt;
@@ -295,6 +376,10 @@ std::optional<Bytes> apply_section_delta(ByteView base, ByteView delta) {
       source += length;
     } else if (kind == seek_edit) {
       source += static_cast<std::uint64_t>(decode_zigzag(distance_list.read_number()));
+    } else if (kind >= pair_merge_edit) {
+      if (!merge_terms(kind == pair_merge_edit ? 1 : 2, length)) {
+        break;
+      }
     } else if (kind == add_edit || !copy_bytes(literal_bytes, literal_offset, length)) {
       break;
     }

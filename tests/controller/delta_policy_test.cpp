@@ -69,13 +69,15 @@ TEST_F(DeltaPolicyTest, WholeTableIsPushedIfManyNodesLackTheBase) {
   EXPECT_FALSE(is_first_delta_pushed());
 }
 
-TEST_F(DeltaPolicyTest, SubstationLagsOnlyByAHeartbeatFromAfterTheActivation) {
-  set_newest_tables(health.substations, 320, previous);
-  EXPECT_FALSE(is_first_delta_pushed());
-  for (NodeHealth& node : health.substations) {
-    node.heartbeat.sent_at = TimePoint(10500ms);
+TEST_F(DeltaPolicyTest, NodeLagsOnlyByAHeartbeatFromAfterTheActivation) {
+  for (auto* const nodes : {&health.substations, &health.detectors}) {
+    set_newest_tables(*nodes, nodes->size(), previous);
+    EXPECT_FALSE(is_first_delta_pushed());
+    for (NodeHealth& node : *nodes) {
+      node.heartbeat.sent_at = TimePoint(10500ms);
+    }
+    EXPECT_TRUE(is_first_delta_pushed());
   }
-  EXPECT_TRUE(is_first_delta_pushed());
 }
 
 TEST_F(DeltaPolicyTest, WholePushesBackOffWhileTheNodesKeepLagging) {

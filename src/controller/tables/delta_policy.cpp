@@ -18,9 +18,8 @@ constexpr std::array min_delta_counts = {0, 5, 10, 20};
 
 bool is_lagging(const NodeHealth& node, const TableImage& base) {
   const Heartbeat& heartbeat = node.heartbeat;
-  // A detector acknowledges a table at once, but a substation only in its next heartbeat.
-  const bool may_hold_base = node.node.role == Role::substation &&
-                             heartbeat.newest_table.version + 1 == base.id.version &&
+  // The base can still be on its way, and a substation reports it only in its next heartbeat.
+  const bool may_hold_base = heartbeat.newest_table.version + 1 == base.id.version &&
                              heartbeat.sent_at < base.header.activation_time;
   return !node.is_retired && !node.is_silent && heartbeat.newest_table < base.id && !may_hold_base;
 }

@@ -163,6 +163,10 @@ bool TableDistributor::serve_table(const TableImage& image, TimePoint now) {
 }
 
 void TableDistributor::start_push(const StoredTable& table, TimePoint now) {
+  // No node can use a delta without the rest of its base.
+  if (!table.image.delta || table.image.delta->base_digest_prefix != pushed_.second.digest_prefix) {
+    queue_.clear();
+  }
   pushed_ = {context_.consensus.term, table.image.id};
   unannounced_ = {table.image.id.version, table.image.header.activation_time,
                   table.image.id.snapshot_time, table.settings_revision};
@@ -170,21 +174,23 @@ void TableDistributor::start_push(const StoredTable& table, TimePoint now) {
   const std::span fragments(
       served.begin(), std::ranges::lower_bound(served, served.front().manifest.section_count, {},
                                                &TableFragment::section));
-  queue_ = unicast_rate_mbit_s_
-               ? plan_unicast_push(
-                     fragments,
-                     make_push_topology(context_.get_model(), health_, table.image.header, now),
-                     *unicast_rate_mbit_s_)
-               : plan_multicast_push(fragments);
+  std::deque<OutgoingMessage> messages =
+      unicast_rate_mbit_s_ ? plan_unicast_push(fragments,
+                                               make_push_topology(context_.get_model(), health_,
+                                                                  table.image.header, now),
+                                               *unicast_rate_mbit_s_)
+                           : plan_multicast_push(fragments);
   push_extension_ = get_push_extension(table.image);
   std::size_t datagram_count = 0;
-  for (const OutgoingMessage& message : queue_) {
+  for (const OutgoingMessage& message : messages) {
     datagram_count += count_datagrams(message, push_extension_ > Duration{});
   }
   const auto tick_count =
       static_cast<std::size_t>((timing::push_pacing + push_extension_) / ticks::fast);
   datagrams_per_tick_ =
-      std::min((datagram_count + tick_count - 1) / tick_count, max_datagrams_per_tick);
+      std::clamp((datagram_count + tick_count - 1) / tick_count,
+                 queue_.empty() ? 0 : datagrams_per_tick_, max_datagrams_per_tick);
+  std::ranges::move(messages, std::back_inserter(queue_));
 }
 
 bool TableDistributor::is_push_in_progress(TimePoint now) const {

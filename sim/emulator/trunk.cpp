@@ -10,7 +10,6 @@ namespace {
 
 /// A batch is sent once it may be this large, so that one more packet always fits in a datagram.
 constexpr std::size_t full_batch_size = 56'000;
-constexpr std::size_t max_packet_header_size = 40;
 constexpr std::size_t receive_buffer_count = 64;
 constexpr int socket_buffer_bytes = 64 << 20;
 
@@ -93,9 +92,8 @@ void Trunk::forward_packets(const Packets& packets) const {
     const TimePoint departure(std::chrono::ceil<Duration>(packet->departure) + clock_offset);
     for (const std::uint32_t host : hosts->second) {
       TrunkBatch& batch = batches[host];
-      batch.packets.push_back({packet->source, static_cast<std::uint32_t>(packet->plane),
-                               packet->destination, departure, as_text(packet->payload)});
-      batch.encoded_size += max_packet_header_size + packet->payload.size();
+      batch.add_packet({packet->source, static_cast<std::uint32_t>(packet->plane),
+                        packet->destination, departure, as_text(packet->payload)});
       if (batch.encoded_size >= full_batch_size) {
         send_batch(host, batch);
       }

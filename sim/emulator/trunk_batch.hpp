@@ -7,7 +7,7 @@
 
 namespace ras::sim {
 
-inline constexpr std::uint32_t trunk_format_version = 2;
+inline constexpr std::uint32_t trunk_format_version = 3;
 
 struct TrunkPacket {
   std::uint32_t source = 0;
@@ -15,9 +15,11 @@ struct TrunkPacket {
   Destination destination;
   TimePoint departure{};
   std::string_view payload;
+  /// Above 0, the payload is left out, and is that of the packet so many before this one.
+  std::uint32_t payload_distance = 0;
 
   RAS_FIELDS(source, plane, destination.kind, destination.node, destination.zone, departure,
-             payload)
+             payload, payload_distance)
 };
 
 struct TrunkBatch {
@@ -25,6 +27,9 @@ struct TrunkBatch {
   std::vector<TrunkPacket> packets;
   /// An upper bound, for the sender.
   std::size_t encoded_size = 0;
+
+  /// Without multicast, most packets are copies of a table's fragment, which it carries only once.
+  void add_packet(TrunkPacket packet);
 
   RAS_FIELDS(format_version, packets)
 };

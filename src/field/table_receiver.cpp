@@ -25,8 +25,23 @@ constexpr std::size_t max_assembly_count = 6;
 constexpr std::size_t max_requested_sections = 24;
 constexpr std::size_t max_requested_indices = 12;
 constexpr std::size_t max_windowed_sections = 48;
+/// With so few missing, an early request costs less than waiting for the end of the push.
+constexpr std::size_t max_trailing_count = 8;
 /// One table waits for another until more requests than this are unanswered.
 constexpr std::uint32_t max_awaited_request_count = 3;
+
+/// Whether every pushed section has been seen, and only a few of their fragments are missing.
+bool is_nearly_pushed(const auto& assembly) {
+  std::size_t missing_count = 0;
+  for (std::uint32_t rank = 0; rank < assembly.get_needed_count(); ++rank) {
+    const auto held = assembly.sections.find(assembly.get_needed_section(rank));
+    if (held == assembly.sections.end()) {
+      return false;
+    }
+    missing_count += held->second.begin()->second.count - held->second.size();
+  }
+  return missing_count <= max_trailing_count;
+}
 
 }  // namespace
 
@@ -107,17 +122,17 @@ bool TableReceiver::Assembly::is_stalled() const {
 
 std::vector<std::uint32_t> TableReceiver::Assembly::list_missing_indices(
     std::uint32_t section_number, std::size_t max_count) const {
-  const auto held = sections.find(section_number);
-  if (held == sections.end()) {
-    return {0};
-  }
+  const auto& held = sections.at(section_number);
   std::vector<std::uint32_t> indices;
   if (section_number == 0 && !certified_manifest) {
     indices.push_back(TableFragment::certificate_index);
   }
-  const std::uint32_t count = held->second.begin()->second.count;
+  auto next = held.begin();
+  const std::uint32_t count = next->second.count;
   for (std::uint32_t index = 0; index < count && indices.size() < max_count; ++index) {
-    if (!held->second.contains(index)) {
+    if (next != held.end() && next->first == index) {
+      ++next;
+    } else {
       indices.push_back(index);
     }
   }
@@ -165,6 +180,8 @@ std::optional<std::vector<TableFragment>> TableReceiver::add_fragment(const Tabl
   assembly->manifest = fragment.manifest;
   if (assembly->window.record_fragment() && assembly->is_large()) {
     assembly->request_at = now;
+  } else if (assembly->request_count == 0 && assembly->is_large() && is_nearly_pushed(*assembly)) {
+    assembly->request_at = now + FieldNodeParameters::max_push_gap;
   }
   if (zone && assembly->certified_manifest && assembly->has_section(0, SectionForm::pushed) &&
       !std::exchange(assembly->is_header_read, true)) {
@@ -333,7 +350,8 @@ std::vector<std::uint32_t> TableReceiver::list_needed_sections(const Assembly& a
   std::vector<std::uint32_t> numbers;
   for (std::uint32_t rank = 0; rank < assembly.get_needed_count(); ++rank) {
     const std::uint32_t section = assembly.get_needed_section(rank);
-    if (!assembly.list_missing_indices(section, 1).empty()) {
+    if (!assembly.has_section(section, SectionForm::pushed) ||
+        (section == 0 && !assembly.certified_manifest)) {
       numbers.push_back(section);
     }
     if (!awaits_base && lacks_whole_section(assembly, section)) {
@@ -451,13 +469,20 @@ void TableReceiver::choose_fetched_table(TimePoint now) {
 }
 
 void TableReceiver::postpone_requests(TimePoint now) {
+  // Only an event that names it repays the whole fetch of a superseded table.
+  std::erase_if(assemblies_, [&](const auto& entry) {
+    const auto& [table, assembly] = entry;
+    return assembly.is_fetched_in_turn() &&
+           complete_tables_.upper_bound(table) != complete_tables_.end() &&
+           lacks_whole_section(assembly, 0) && !is_base_expected(assembly.manifest);
+  });
   choose_fetched_table(now);
   for (auto& [table, assembly] : assemblies_) {
     if (now < assembly.request_at) {
       continue;
     }
-    if (list_needed_sections(assembly, Role::controller).empty() ||
-        (assembly.is_fetched_in_turn() && table != fetched_table_ && !assembly.is_stalled())) {
+    if ((assembly.is_fetched_in_turn() && table != fetched_table_ && !assembly.is_stalled()) ||
+        list_needed_sections(assembly, Role::controller).empty()) {
       assembly.request_at = now + FieldNodeParameters::max_push_gap;
     }
   }

@@ -99,7 +99,7 @@ class TableReceiver {
     /// The sections that the node needs are those of the ranks below get_needed_count.
     std::uint32_t get_needed_count() const;
     std::uint32_t get_needed_section(std::uint32_t rank) const;
-    /// The first max_count that a section lacks. Of one that has not been seen, that is index 0.
+    /// The first max_count that a section lacks, which must have been seen.
     std::vector<std::uint32_t> list_missing_indices(std::uint32_t section_number,
                                                     std::size_t max_count) const;
   };

@@ -148,7 +148,8 @@ void DistributionModel::push_table(const TableImage& image,
                                    std::span<const TableFragment> fragments) {
   const Duration duration = timing::push_pacing + get_push_extension(image);
   push_ends_at_ = now_ + duration + timing::push_pacing + get_relay_delay();
-  const auto messages = plan_unicast_push(fragments, topology_, model_link_mbit_s);
+  const auto messages = plan_unicast_push(fragments, topology_, model_link_mbit_s,
+                                          default_max_duplicated_count / settings_.scale_divisor);
   for (std::int64_t index = 0; index < std::ssize(messages); ++index) {
     schedule_task(now_ + duration * index / std::ssize(messages), [this, sent = messages[index]] {
       const auto* const relay = std::get_if<FragmentRelay>(&sent.message);

@@ -20,7 +20,7 @@ class DistributionModel {
     std::uint32_t scale_divisor = 40;
     /// So many nodes share one link for both planes, as the nodes of a test bed's host do.
     std::uint32_t nodes_per_link = 30;
-    /// A link's rate, as a multiple of the mean rate of the deltas' pushes.
+    /// A link's rate, as a multiple of the mean rate of the deltas on both planes.
     double capacity_factor = 2;
     Duration queue_time = 400ms;
     double loss_fraction = 0.01;

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/controller/distribution_model.hpp"
+#include "tests/support/known_bugs.hpp"
 
 namespace ras {
 namespace {
@@ -23,12 +24,38 @@ TEST(MassRepair, ColdStartConvergesOnThinAccessLinks) {
   EXPECT_TRUE(model.run_until_current(timing::table_life));
 }
 
+TEST(MassRepair, NodesKeepUpAlthoughTheLinksCannotQueueEachCopyTwice) {
+  DistributionModel model({.scale_divisor = test_scale_divisor, .capacity_factor = 1.5});
+  ASSERT_TRUE(model.run_until_current(timing::table_life));
+  for (int count = 0; count < 10; ++count) {
+    model.run_for(1s);
+    EXPECT_EQ(model.get_current_share(), 1);
+  }
+}
+
+// One table in two periods would fit, and keep every node armed.
+TEST(MassRepair, NodesKeepUpOnLinksThatCannotCarryEveryTable) {
+  DistributionModel model(
+      {.scale_divisor = test_scale_divisor, .capacity_factor = 0.5, .queue_time = 2s});
+  EXPECT_KNOWN_BUG(model.run_until_current(3 * timing::table_life).has_value());
+}
+
 // Queued answers must not be requested again.
 TEST(MassRepair, LongQueueCausesFewCopies) {
   DistributionModel model(
       {.scale_divisor = test_scale_divisor, .capacity_factor = 2, .queue_time = 2s});
   EXPECT_TRUE(model.run_until_current(timing::table_life));
   EXPECT_LE(model.counts.repair_count, model.counts.pushed_count / 10);
+}
+
+TEST(MassRepair, FewNodesCatchUpWithinAPeriod) {
+  DistributionModel model({.scale_divisor = test_scale_divisor, .capacity_factor = 100});
+  model.run_for(4s);
+  model.set_partition(0.01);
+  model.run_for(8s);
+  ASSERT_LT(model.get_current_share(), 1);
+  model.set_partition(0);
+  EXPECT_TRUE(model.run_until_current(timing::table_period));
 }
 
 TEST(MassRepair, HealedZoneCostsTheOthersNoTable) {

@@ -101,6 +101,31 @@ TEST(UnicastPush, RelaysOfTheLargestTableFitADatagram) {
   push.deliver_copies(1000);
 }
 
+TEST(UnicastPush, VeryLargePushSendsEachCopyOnceOnAPlaneThatWorks) {
+  PlannedPush push(1200, 438, 40);
+  const auto count_copies = [&](std::size_t max_duplicated_count) {
+    std::array<std::size_t, plane_count> counts{};
+    for (OutgoingMessage& message :
+         plan_unicast_push(push.fragments, push.topology, 100, max_duplicated_count)) {
+      if (const auto* const relay = std::get_if<FragmentRelay>(&message.message)) {
+        message = expand_relay(*relay);
+      }
+      counts.at(message.planes == Planes::a ? 0 : 1) += message.recipients.size();
+    }
+    return counts;
+  };
+  const std::size_t count = 1200 * 16 + 438 * push.fragments.size();
+  // Below format level 2.
+  EXPECT_THAT(count_copies(count - 1), testing::Each(count));
+  for (TableFragment& fragment : push.fragments) {
+    fragment.manifest.push_extension_ms = 4;
+  }
+  EXPECT_THAT(count_copies(count), testing::Each(count));
+  EXPECT_THAT(count_copies(count - 1), testing::Each(count / 2));
+  push.topology.forwarders[0].resize(200);
+  EXPECT_THAT(count_copies(count - 1), testing::ElementsAre(0, count));
+}
+
 TEST(UnicastPush, OnlyDetectorsThatAreHeardAndReadRelaysForward) {
   const TimePoint now{1000h};
   FieldHealth health;

@@ -160,6 +160,19 @@ TEST_P(TableDeltaTest, NodeWithTheBaseNeedsAQuarterOfTheFragmentsAndNoRequest) {
   EXPECT_LE(4 * node.fragment_count, whole_count);
 }
 
+TEST_P(TableDeltaTest, SingleLossIsRepairedOneRoundTripAfterThePush) {
+  node.receiver.disable_multicast();
+  node.receive_push(make_image(2), now);
+  node.decode_tables(now);
+  for (const TableFragment& fragment : split_into_fragments(make_delta_image(3))) {
+    if (fragment.section <= zone_count && (fragment.section != 0 || fragment.index != 0)) {
+      node.receive_fragment(fragment, now);
+    }
+  }
+  run_for(260ms, Role::controller);
+  EXPECT_TRUE(node.holds_version(3));
+}
+
 TEST_P(TableDeltaTest, DeltaWaitsForTheDecodingOfItsBase) {
   node.receive_push(make_image(1), now);
   node.receive_push(make_delta_image(2), now);
@@ -195,7 +208,7 @@ TEST_P(TableDeltaTest, BaseThatNoSourceHasIsGivenUp) {
   EXPECT_TRUE(node.holds_version(2));
 }
 
-TEST_P(TableDeltaTest, OneLargeTableIsFetchedAtATime) {
+TEST_P(TableDeltaTest, OnlyTheNewestLargeTableIsFetchedUnlessAnEventNamesAnother) {
   now = TimePoint(17s);
   for (const Version version : {4, 6, 8}) {
     const std::vector<TableFragment> fragments = split_into_fragments(make_delta_image(version));
@@ -207,6 +220,8 @@ TEST_P(TableDeltaTest, OneLargeTableIsFetchedAtATime) {
   }
   EXPECT_EQ(node.contents.size(), 1);
   EXPECT_TRUE(node.holds_version(8));
+  EXPECT_EQ(run_for(1s, Role::controller), 0);
+  node.receiver.request_table(make_image(6).id, now);
   run_for(1s, Role::controller);
   EXPECT_TRUE(node.holds_version(6));
   EXPECT_FALSE(node.contents.contains(4));

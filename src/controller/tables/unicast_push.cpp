@@ -68,6 +68,14 @@ std::vector<NodeRange> take_ranges(std::span<const std::uint32_t>& indices,
   return ranges;
 }
 
+/// In turn, so that a node with one failed link gets half. A plane on which under half as many
+/// detectors are heard as on the other is not used.
+std::size_t choose_plane(const TableFragment& fragment, const PushTopology& topology) {
+  const std::size_t plane = (std::size_t{fragment.section} + fragment.index) % plane_count;
+  return 2 * topology.forwarders[plane].size() < topology.forwarders[1 - plane].size() ? 1 - plane
+                                                                                       : plane;
+}
+
 /// The forwarders of one plane, in turn.
 class ForwarderRotation {
  public:
@@ -127,7 +135,8 @@ PushTopology make_push_topology(const GridModel& model, const FieldHealth& healt
 
 std::deque<OutgoingMessage> plan_unicast_push(std::span<const TableFragment> fragments,
                                               const PushTopology& topology,
-                                              double detector_link_mbit_s) {
+                                              double detector_link_mbit_s,
+                                              std::size_t max_duplicated_count) {
   const std::vector<FragmentAudience> audiences = list_audiences(fragments, topology);
   std::size_t copy_count = 0;
   for (const FragmentAudience& audience : audiences) {
@@ -149,11 +158,16 @@ std::deque<OutgoingMessage> plan_unicast_push(std::span<const TableFragment> fra
   std::deque<OutgoingMessage> messages;
   for (auto [fragment, role, indices] : audiences) {
     const std::size_t max_range_count = count_fitting_ranges(fragment);
+    const bool is_duplicated =
+        copy_count <= max_duplicated_count || fragment.manifest.push_extension_ms == 0;
     while (!indices.empty()) {
       const std::size_t earlier_count = indices.size();
       const auto ranges =
           take_ranges(indices, block_size, std::max<std::size_t>(max_range_count, 1));
       for (std::uint8_t plane = 0; plane < plane_count; ++plane) {
+        if (!is_duplicated && plane != choose_plane(fragment, topology)) {
+          continue;
+        }
         FragmentRelay relay{fragment, plane, role, ranges};
         const auto forwarder = max_range_count > 0
                                    ? rotations[plane].assign_block(earlier_count - indices.size())

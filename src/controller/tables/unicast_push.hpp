@@ -27,10 +27,17 @@ struct PushTopology {
 PushTopology make_push_topology(const GridModel& model, const FieldHealth& health,
                                 const TableHeader& header, TimePoint now);
 
+/// On two planes, so many copies are 10 Gbit/s in the WAN's core during a push.
+inline constexpr std::size_t default_max_duplicated_count = 400'000;
+
 /// The messages that give every node its fragments on each plane, detectors last. The leader sends
 /// a small push itself, and likewise whatever the forwarders' links have no time for.
-std::deque<OutgoingMessage> plan_unicast_push(std::span<const TableFragment> fragments,
-                                              const PushTopology& topology,
-                                              double detector_link_mbit_s);
+///
+/// From format level 2, a push of more copies than max_duplicated_count has each fragment on one
+/// plane only. Repairing its losses takes a round trip, but far less traffic than the second
+/// copies.
+std::deque<OutgoingMessage> plan_unicast_push(
+    std::span<const TableFragment> fragments, const PushTopology& topology,
+    double detector_link_mbit_s, std::size_t max_duplicated_count = default_max_duplicated_count);
 
 }  // namespace ras

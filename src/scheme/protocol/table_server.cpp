@@ -20,15 +20,50 @@ std::size_t get_window_size(const TableRequest& request) {
   return std::min(request.max_fragment_count.value_or(max_window_size), max_window_size);
 }
 
+/// fragments are of the requested section. It stops at the request's window.
+void append_requested_fragments(const TableRequest& request, const SectionRequest& section,
+                                const auto& fragments, std::vector<TableFragment>& selected) {
+  for (const TableFragment& fragment : fragments) {
+    if (selected.size() >= get_window_size(request)) {
+      return;
+    }
+    if (section.indices.empty() || std::ranges::count(section.indices, fragment.index) > 0) {
+      selected.push_back(fragment);
+    }
+  }
+}
+
 std::vector<TableFragment> select_partial_fragments(const TableRequest& request,
                                                     const PartialSections& sections) {
   std::vector<TableFragment> selected;
-  for (const TableFragment& fragment :
-       sections | std::views::values | std::views::join | std::views::values) {
-    if (selected.size() < get_window_size(request) &&
-        is_requested(request, fragment.section, fragment.index)) {
-      selected.push_back(fragment);
+  for (const SectionRequest& section : request.sections) {
+    if (const auto held = sections.find(section.section); held != sections.end()) {
+      append_requested_fragments(request, section, std::views::values(held->second), selected);
     }
+  }
+  return selected;
+}
+
+/// fragments are those of a table, in section order. It leaves out SectionForm::content.
+std::vector<TableFragment> select_stored_fragments(const TableRequest& request,
+                                                   std::span<const TableFragment> fragments) {
+  const std::uint32_t end_number =
+      fragments.front().manifest.get_section_number(0, SectionForm::content);
+  fragments = {fragments.begin(),
+               std::ranges::lower_bound(fragments, end_number, {}, &TableFragment::section)};
+  std::vector<TableFragment> selected;
+  if (!request.max_fragment_count) {
+    // Iterating over the fragments bounds the answer by one table, whatever the request repeats.
+    std::ranges::copy_if(fragments, std::back_inserter(selected), [&](const auto& fragment) {
+      return is_requested(request, fragment.section, fragment.index);
+    });
+    return selected;
+  }
+  for (const SectionRequest& section : request.sections) {
+    append_requested_fragments(
+        request, section,
+        std::ranges::equal_range(fragments, section.section, {}, &TableFragment::section),
+        selected);
   }
   return selected;
 }
@@ -106,12 +141,7 @@ std::vector<TableFragment> TableServer::select_fragments(const TableRequest& req
       }
     }
   } else if (const auto* const fragments = find_fragments(request.table)) {
-    // Iterating over the fragments bounds the answer by one table, whatever the request repeats.
-    std::ranges::copy_if(*fragments, std::back_inserter(selected), [&](const auto& fragment) {
-      return (!request.max_fragment_count || selected.size() < get_window_size(request)) &&
-             fragment.section < fragment.manifest.get_section_number(0, SectionForm::content) &&
-             is_requested(request, fragment.section, fragment.index);
-    });
+    selected = select_stored_fragments(request, *fragments);
     if (const auto served = tables_.find(request.table);
         served != tables_.end() && served->second.contents) {
       const TableContents& contents = *served->second.contents;

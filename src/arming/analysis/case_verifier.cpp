@@ -152,14 +152,56 @@ bool CaseVerifier::verify_without_program(const ContingencySet& pair,
                                           VerificationResults& results) {
   const std::size_t amendment_count = results.amendments.size();
   const std::size_t insecure_count = results.insecure_cases.size();
+  deferred_overload_.reset();
   defers_programs_ = true;
   verify_case(pair, results);
   defers_programs_ = false;
-  if (needs_program_) {
+  if (deferred_overload_) {
     results.amendments.resize(amendment_count);
     results.insecure_cases.resize(insecure_count);
   }
-  return !std::exchange(needs_program_, false);
+  return !deferred_overload_;
+}
+
+bool CaseVerifier::lacks_relief() const {
+  const OutageModel& outages = table_.get_outages();
+  const ShedOrder& order = table_.get_order();
+  const Loading& overload = deferred_overload_.value();
+  const auto sensitivity = Outage(outages, contingencies_, false).make_sensitivity(overload);
+  const auto compute_relief_mw = [&](BusIndex bus, double load_mw) {
+    const double relief = sensitivity.get_relief(bus);
+    return relief < order.min_relief ? 0 : relief * load_mw;
+  };
+  double relief_mw = 0;
+  for (const BusGroup& group : order.groups) {
+    relief_mw += compute_relief_mw(group.bus, group.load_mw);
+  }
+  entry_.shed.members.visit_words([&](std::size_t index, std::uint64_t word) {
+    order.visit_bus_runs(index, word, 0, [&](Rank rank, double load_mw) {
+      const RankedFeeder& feeder = order.feeders[rank];
+      relief_mw -= feeder.is_credited ? 0 : compute_relief_mw(feeder.bus, load_mw);
+    });
+  });
+  return relief_mw < (overload.fraction - 1) * outages.get_monitored(overload).limit_mw;
+}
+
+void CaseVerifier::verify_failed_pair(const ContingencySet& pair, bool keeps_partial_relief,
+                                      VerificationResults& results) {
+  const OutageModel& outages = table_.get_outages();
+  // With gains, the relief lists may still secure the real flows.
+  if (!outages.has_unit_gains()) {
+    verify_case(pair, results);
+  } else if (!remedies_.can_optimize || remedies_.overdue_token.stop_requested()) {
+    results.insecure_cases.push_back(pair);
+    if (remedies_.can_optimize) {
+      results.postponed_cases.push_back(pair);
+    }
+  } else {
+    start_entry(pair);
+    if (!amend_entry(Outage(outages, pair, false), pair, keeps_partial_relief, results)) {
+      results.insecure_cases.push_back(pair);
+    }
+  }
 }
 
 void CaseVerifier::keep_insecure_pair(const ContingencySet& pair, const KeptAmendment* kept,
@@ -397,8 +439,11 @@ bool CaseVerifier::amend_entry(const Outage& outage, const ContingencySet& conti
     return true;
   }
   start_entry(contingencies);
-  needs_program_ |= defers_programs_ && remedies_.can_optimize;
-  if (!remedies_.can_optimize || needs_program_) {
+  if (!remedies_.can_optimize) {
+    return false;
+  }
+  if (defers_programs_) {
+    deferred_overload_ = overload;
     return false;
   }
   if (remedies_.overdue_token.stop_requested()) {

@@ -18,6 +18,8 @@ struct VerificationResults {
   std::vector<ContingencySet> postponed_cases;
   /// Pairs with no verdict yet, which are insecure without a linear program.
   std::vector<ContingencySet> failed_pairs;
+  /// The same for pairs whose worst branch lacks the relief for any program to secure it.
+  std::vector<ContingencySet> unrelievable_pairs;
   /// The same for pairs that can also stay as they were in the previous table.
   std::vector<ContingencySet> reviewed_pairs;
   std::size_t optimization_count = 0;
@@ -48,6 +50,13 @@ class CaseVerifier {
   bool verify_case(const ContingencySet& contingencies, VerificationResults& results);
   /// verify_case, unless that takes a linear program. It then returns false, and changes nothing.
   bool verify_without_program(const ContingencySet& pair, VerificationResults& results);
+  /// After verify_without_program has returned false: whether all the free feeders that relieve the
+  /// pair's worst branch are too few for it.
+  bool lacks_relief() const;
+  /// verify_case for such a pair. Without keeps_partial_relief, it gets no shed unless that secures
+  /// it.
+  void verify_failed_pair(const ContingencySet& pair, bool keeps_partial_relief,
+                          VerificationResults& results);
   /// Gives a pair its kept amendment and returns true, if that secures it with an entry of at most
   /// max_load_mw. The relief lists may extend an explicit entry.
   bool try_kept_amendment(const KeptAmendment& kept, VerificationResults& results,
@@ -121,7 +130,8 @@ class CaseVerifier {
   bool has_effect_ = false;
   /// Set within verify_without_program.
   bool defers_programs_ = false;
-  bool needs_program_ = false;
+  /// The overload for which it would have taken a program.
+  std::optional<Loading> deferred_overload_;
   OverloadSearch search_;
   std::optional<BlockScreen> screen_;
 };

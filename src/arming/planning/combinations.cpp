@@ -154,9 +154,16 @@ class CombinationSearch {
                   [&](auto& verifier, const auto& pair, auto& results) {
                     kept.keep_pair(verifier, pair, results);
                   });
+    // A partial relief takes twice as long as the attempt to secure a pair, so it gives way to
+    // that.
+    const bool has_enough_programs = failed_pairs_.size() <= get_budget(max_optimization_count);
     process_cases(failed_pairs_, program_batching,
                   [&](auto& verifier, const auto& pair, auto& results) {
-                    verifier.verify_case(pair, results);
+                    verifier.verify_failed_pair(pair, has_enough_programs, results);
+                  });
+    process_cases(unrelievable_pairs_, program_batching,
+                  [&](auto& verifier, const auto& pair, auto& results) {
+                    verifier.verify_failed_pair(pair, true, results);
                   });
     process_cases(due_pairs, program_batching,
                   [&](auto& verifier, const auto& pair, auto& results) {
@@ -522,6 +529,7 @@ class CombinationSearch {
     append(summary_.insecure_cases, insecure_cases);
     append(postponed_cases_, results.postponed_cases);
     append(failed_pairs_, results.failed_pairs);
+    append(unrelievable_pairs_, results.unrelievable_pairs);
     append(reviewed_pairs_, results.reviewed_pairs);
     optimization_count_ += results.optimization_count;
   }
@@ -586,6 +594,7 @@ class CombinationSearch {
   /// See VerificationResults.
   std::vector<ContingencySet> postponed_cases_;
   std::vector<ContingencySet> failed_pairs_;
+  std::vector<ContingencySet> unrelievable_pairs_;
   std::vector<ContingencySet> reviewed_pairs_;
   VerificationSummary& summary_;
   PairSet insecure_pairs_;

@@ -77,10 +77,12 @@ void KeptPairs::check_pair(CaseVerifier& verifier, const ContingencySet& pair,
     }
     return;
   }
+  const bool lacks_relief = !was_insecure && verifier.lacks_relief();
   VerificationResults attempt;
   const bool can_wait = was_insecure || (amendment != nullptr && !is_unreviewed &&
                                          verifier.try_kept_amendment(*amendment, attempt));
-  (can_wait ? results.reviewed_pairs : results.failed_pairs).push_back(pair);
+  auto& failed_pairs = lacks_relief ? results.unrelievable_pairs : results.failed_pairs;
+  (can_wait ? results.reviewed_pairs : failed_pairs).push_back(pair);
 }
 
 std::vector<ContingencySet> KeptPairs::extract_due_pairs(

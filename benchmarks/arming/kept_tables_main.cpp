@@ -48,6 +48,7 @@ struct KeptArguments {
   std::vector<std::vector<std::uint32_t>> trips;
   int trip_lead_ms = 1200;
   bool compares_fresh = false;
+  bool compares_singles = false;
   bool freezes_background = false;
   bool runs_follower = false;
   int verbosity = 0;
@@ -107,6 +108,9 @@ class KeptTablesRun {
     }
     if (is_steady_) {
       add_steady_table(*stored, computed);
+    }
+    if (is_disturbed && arguments_.compares_singles) {
+      compare_singles(*inputs.snapshot, computed);
     }
     if (period > 0 && arguments_.runs_follower) {
       compare_with_follower(computed.details);
@@ -200,12 +204,38 @@ class KeptTablesRun {
                    const ComputedTable& computed) const {
     EntryChanges changes;
     changes.add_tables(previous_, computed);
+    std::array<std::size_t, ContingencySet::max_size> alarmed_counts{};
+    for (const ContingencySet& set : computed.details.alarmed_cases.list_cases()) {
+      ++alarmed_counts.at(set.size() - 1);
+    }
     fmt::print(
         "period {}: {:.3f} Hz, singles {:.0f} MW, new {:.0f} MW, changed {}, verified {}, alarmed "
-        "{}, base overloads {}\n",
+        "{} by size {}, assured {}, base overloads {}\n",
         period, snapshot.frequency_hz, changes.total_mw, changes.new_mw, changes.changed_count,
         computed.details.verified_case_count, computed.details.alarmed_cases.size(),
+        fmt::join(alarmed_counts, " "), computed.table.common.storm.assured_count,
         computed.details.base_overloads.size());
+  }
+
+  /// Against a plan with no predecessor and no bound on its work, and with units for this snapshot.
+  void compare_singles(const GridSnapshot& snapshot, const ComputedTable& computed) const {
+    ComputeOptions options{.thread_count = arguments_.thread_count,
+                           .includes_combinations = false,
+                           .max_excess_work_count = UINT64_MAX};
+    const UnitCandidates candidates =
+        search_checked_candidates(model_, snapshot, settings_, options);
+    options.unit_candidates = &candidates;
+    const ComputedTable fresh = compute_checked_table(model_, snapshot, settings_, options);
+    Contingencies only_kept;
+    Contingencies only_fresh;
+    for (ContingencyId id = 0; id < model_.contingencies.size(); ++id) {
+      if (const bool is_kept_alarmed = is_alarmed(computed.details, {&id, 1});
+          is_kept_alarmed != is_alarmed(fresh.details, {&id, 1})) {
+        (is_kept_alarmed ? only_fresh : only_kept).push_back(id);
+      }
+    }
+    fmt::print("secured only by the kept table: [{}]; only by a fresh one: [{}]\n",
+               fmt::join(only_kept, " "), fmt::join(only_fresh, " "));
   }
 
   /// A controller checks only every few tables of a large grid, whereas this checks each.
@@ -337,6 +367,8 @@ int main(int argc, char** argv) {
   app.add_option("--check-every", arguments.check_interval, "Periods; 0 for no power flow check");
   app.add_option("--samples", arguments.sample_count, "Pairs and triples in each check");
   app.add_flag("--fresh", arguments.compares_fresh, "Each check also computes a fresh table");
+  app.add_flag("--fresh-singles", arguments.compares_singles,
+               "After a loss, prints the singles that only a kept or only a fresh table secures");
   app.add_option("--warmup", arguments.warmup_count, "Periods that do not count as steady")
       ->check(CLI::PositiveNumber);
   app.add_flag("--freeze-background", arguments.freezes_background,

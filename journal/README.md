@@ -22,6 +22,7 @@ The [manual](../README.md#documentation) describes the product of today.
 - [The entry rule and its verification](entry-rule.md)
 - [Which feeders a single entry takes](feeder-order.md)
 - [A bounded shed](bounded-shed.md)
+- [A strict bound on the load of every set](excess-bound.md)
 - [Branch margins](branch-margins.md)
 - [Large relief needs permission](large-relief.md)
 - [Named groups](named-groups.md)
@@ -48,6 +49,7 @@ The [manual](../README.md#documentation) describes the product of today.
 
 - [A kept plan, and tables on time](kept-plan.md)
 - [Tables as the live controller computes them](live-tables.md)
+- [Tables after a loss](tables-after-a-loss.md)
 - [The time of a table on large grids](table-time.md)
 - [Late tables fed on themselves](table-repair.md)
 - [A faster AC check, and what the gain buys](ac-speed.md)

@@ -27,6 +27,6 @@ Each was run once, on a loaded host, with no deadline. They leave 35, 17, 27 and
 
 On real processes and a shared host, the longest gap was 5.0 and 7.0 s in two runs, and 13.4 s in one under `perf` at a load of 200. A third of that run's calculation was the search for surplus margins, which an overdue table now omits for triples.
 
-**What remains.** Sets whose members all have an operator's cap are checked without a limit, since nothing in the field enforces a cap.
+**Since then,** [a tighter bound](../../excess-bound.md) has replaced this one, and the search for caps has a limit too. [Tables after a loss](../../tables-after-a-loss.md) has the present times.
 
 **Tests.** `ShedLimitsTest.TableThatRunsOutOfWorkLeavesItsTriplesToTheStormBudget`, `ShedLimitsTest.CapsHoldForTriplesAfterTheWorkHasRunOut` and `Tables.CalculationThatIsSlowEverywhereChangesTheLeaderOnlyOnce`.

@@ -1,0 +1,1 @@
+# Tables after a loss

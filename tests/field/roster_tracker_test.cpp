@@ -91,5 +91,18 @@ TEST_F(RosterTrackerTest, DetectorsThatHearNoReplyPollSlowlyUntilOneComes) {
   EXPECT_EQ(run_for(5s).size(), 1);
 }
 
+TEST(RosterCoordinator, FirstRoundReachesEverySubstationAlthoughNoDetectorReplies) {
+  const SchemeLayout layout{.detector_count = 100, .substation_count = 1200};
+  RosterCoordinator coordinator({Role::detector, 0}, layout);
+  std::vector<OutgoingMessage> messages;
+  const TimePoint start{1000s};
+  for (TimePoint now = start; now < start + coordinator.compute_round_time(); now += 1ms) {
+    coordinator.handle_timer(now, {}, messages);
+  }
+  EXPECT_EQ(std::ranges::count(messages, Role::substation,
+                               [](const auto& poll) { return poll.destination.node.role; }),
+            layout.substation_count);
+}
+
 }  // namespace
 }  // namespace ras

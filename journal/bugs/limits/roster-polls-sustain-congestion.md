@@ -12,8 +12,8 @@ A coordinator yields only to one that has heard its reply, and polls and replies
 Counting timely polls too would let detectors that can send but not receive silence the coordinator of another side. With the fix, the field takes a fifth of those cores, and no substation stays degraded.
 
 A storm of 100 losses on the same cores showed a second form. The detectors' signing took the processor from the emulator, so no poll arrived at all, late or not, and tables returned 21 s after the storm.
-A coordinator with no reply from any detector now searches for a member at 20 polls a second. Tables then returned after 8.8 s.
+A coordinator with no reply [in a whole round](lone-detector-finds-no-roster.md) now searches for a member at 20 polls a second. Tables then returned after 8.8 s.
 
-**Cost.** The first roster comes up to 0.7 s later after a stall. On a side with only one running detector it comes later by the search: about 2 s for one zone of 40, by the timers.
+**Cost.** The first roster comes up to 0.7 s later after a stall.
 
 **Test.** `RosterTrackerTest.FewDetectorsPollAfterAStallThatAllHaveShared`, `PollsDoNotSustainABacklogOfTheNetwork` and `DetectorsThatHearNoReplyPollSlowlyUntilOneComes`. Without the fix, all 100 detectors poll, and the backlog grows to 37 s.

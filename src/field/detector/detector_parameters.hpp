@@ -84,7 +84,7 @@ struct DetectorParameters {
   // roster_coordinator
 
   static constexpr Duration poll_batch_interval = 4ms;
-  /// Between two polls while no node replies. A side with one zone of 40 is found within about 2 s.
+  /// Between two polls while no node replies.
   static constexpr Duration search_poll_interval = 50ms;
   /// The least time between two rounds of polls.
   static constexpr Duration min_round_period = 2s;

@@ -106,16 +106,9 @@ void RosterCoordinator::handle_timer(TimePoint now, TimePoint latest_loss_at,
   if (now < state_.due_at) {
     return;
   }
-  if (!state_.first_reply_deadline) {
-    state_.first_reply_deadline =
-        now + DetectorParameters::poll_batch_interval * (layout_.detector_count / poll_batch_size) +
-        timing::round_trip + DetectorParameters::reply_margin;
-  }
-  if (state_.members.empty() && now >= *state_.first_reply_deadline) {
-    return search_for_member(now, messages);
-  }
   if (state_.polled_count >= count_nodes()) {
-    return finish_round(now, latest_loss_at);
+    return state_.members.empty() ? search_for_member(now, messages)
+                                  : finish_round(now, latest_loss_at);
   }
   if (state_.polled_count == 0) {
     state_.round_started_at = now;

@@ -9,8 +9,8 @@ namespace ras {
 
 /// Polls the field nodes, and makes a roster of those that reply; see
 /// scheme/protocol/roster_messages.hpp. A round sends one poll to each node, detectors first. The
-/// round after a new roster carries its shares, and the one after that announces it. While no
-/// node replies, the rounds give way to a slow search for one that does.
+/// round after a new roster carries its shares, and the one after that announces it. After a
+/// round with no member, the rounds give way to a slow search for a node that replies.
 class RosterCoordinator {
  public:
   /// layout must outlive this.
@@ -52,8 +52,6 @@ class RosterCoordinator {
     std::uint32_t polled_count = 0;
     TimePoint round_started_at{};
     TimePoint due_at{};
-    /// The replies of all detectors are due by then. Absent before the first poll.
-    std::optional<TimePoint> first_reply_deadline;
     bool is_searching = false;
   };
 

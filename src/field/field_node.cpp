@@ -101,8 +101,11 @@ void FieldNode::handle_notice(NodeId sender, const EventNotice& notice, TimePoin
   if (std::chrono::abs(now - notice.event.detected_at) > timing::event_life) {
     count_drop(DropCause::expired);
     // If it is this node's time that is wrong, a round trip corrects it within the event's life.
-    if (!notice.event.id.is_test && events_.find_loss(notice.event) == nullptr &&
+    const Duration monotonic = clock_.get_monotonic(now);
+    if (monotonic >= next_prompted_request_at_ && !notice.event.id.is_test &&
+        events_.find_loss(notice.event) == nullptr &&
         !is_covered(covered_counts_, notice.event.id)) {
+      next_prompted_request_at_ = monotonic + FieldNodeParameters::min_prompted_request_interval;
       is_time_request_due_ = true;
       heartbeat_at_ = now;
     }

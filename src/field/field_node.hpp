@@ -163,8 +163,9 @@ class FieldNode {
   /// When the node next becomes armed or degraded.
   TimePoint status_change_at_;
   std::uint32_t heartbeat_count_;
-  /// On the monotonic clock.
+  /// Both are on the monotonic clock.
   Duration time_requested_at_{};
+  Duration next_prompted_request_at_{};
   std::uint64_t substation_request_count_;
   PlaneSelector plane_selector_;
   /// The scheme's time minus the wall clock.

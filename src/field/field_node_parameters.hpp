@@ -22,6 +22,9 @@ struct FieldNodeParameters {
   static constexpr Duration heartbeat_interval = 1s;
   /// Until the controllers have confirmed the time, a request is repeated at this interval.
   static constexpr Duration first_heartbeat_interval = 250ms;
+  /// Between two time requests that expired notices prompt. In a congested network all notices have
+  /// expired, and each request has ten replies.
+  static constexpr Duration min_prompted_request_interval = 1s;
   /// The start of a node, during which it requests the time more often.
   static constexpr Duration first_table_timeout = 2s;
   /// A controller or a detector that is in reach has answered a time request by then.

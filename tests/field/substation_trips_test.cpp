@@ -416,6 +416,17 @@ TEST_F(SubstationTest, UnknownEventThatSeemsExpiredPromptsATimeRequest) {
   EXPECT_THAT(take_commands(), testing::ElementsAre("6 default 0 0-1"));
 }
 
+TEST_F(SubstationTest, StormOfExpiredEventsPromptsOneTimeRequest) {
+  confirm_time();
+  advance_to(now + 10ms);
+  take_messages<Heartbeat>();
+  for (ContingencyId contingency = 0; contingency < 3; ++contingency) {
+    deliver(detector_a, EventNotice{make_event(contingency, default_version, 1s)});
+    advance_to(now + 20ms);
+  }
+  EXPECT_THAT(take_messages<Heartbeat>(), testing::SizeIs(1));
+}
+
 TEST_F(SubstationTest, AFailedTransducerIsReportedAsInvalid) {
   for (const float frequency_hz : {50.0F, 45.0F, 50.0F}) {
     deliver_sample({{PointKind::frequency, 0}, frequency_hz});

@@ -10,14 +10,16 @@ namespace {
 constexpr Duration underfrequency_lag = 1s;
 constexpr Duration sample_period = 100ms;
 
-/// The first trip command from the time on that no reclose has undone by the loss.
+/// The first trip command from the time on that no reclose has undone by the loss. The command
+/// for a loss after the end of this one's life is not a late one for this.
 std::optional<TimePoint> find_command_time(const RunRecords& run, FeederId feeder, TimePoint from,
                                            const Loss& loss) {
   if (const Command* const last = run.find_last_operation(feeder, loss.time)) {
     from = std::max(from, last->time);
   }
   const auto command = std::ranges::find_if(run.commands[feeder], [&](const Command& item) {
-    return item.time >= from && item.is_trip && !item.is_test && !item.is_expired;
+    return item.time >= from && item.is_trip && !item.is_test && !item.is_expired &&
+           (item.loss == nullptr || item.loss->time <= loss.time + compute_max_event_age(run));
   });
   return command == run.commands[feeder].end() ? std::nullopt : std::optional(command->time);
 }

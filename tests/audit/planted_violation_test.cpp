@@ -83,6 +83,15 @@ TEST_F(PlantedViolationTest, ReachableTargetIsNeverCommanded) {
               HasSubstr("1-1 at 5.050 s: feeder 3 at substation 3 was never commanded"));
 }
 
+TEST_F(PlantedViolationTest, TargetThatOnlyALaterLossOpensIsNeverCommanded) {
+  fail_target(3, "unreachable");
+  add_record("detections", 7000, {{"event_id", "1-2"}, {"contingency", 1}});
+  add_trip(7020, 3, "1-2");
+  list_violated_promises();
+  EXPECT_THAT(result_.text,
+              HasSubstr("1-1 at 5.050 s: feeder 3 at substation 3 was never commanded"));
+}
+
 TEST_F(PlantedViolationTest, LateReport) {
   change_records("reports", {{"feeder", 0}, {"controller", 2}}, {{"time_us", 5'150'001}});
   EXPECT_THAT(list_violated_promises(), ElementsAre("P3"));

@@ -49,14 +49,37 @@ TEST(FrequencyLoop, ShedsNothingAfterACorrectEntryOnMetersThatWereConstant) {
   }
 }
 
+/// The nodes are paused from before three losses at time_s until stall_s after them.
+SimulatedRun simulate_stalled_losses(std::string_view nodes, double time_s, double stall_s) {
+  return simulate_small_scenario(fmt::format(R"(
+duration_s = 8
+step = [
+  {{at_s = 2.99, action = "pause", nodes = "{0}"}},
+  {{at_s = {1}, action = "trip", contingencies = [0, 2, 3]}},
+  {{at_s = {2}, action = "resume", nodes = "{0}"}},
+])",
+                                             nodes, time_s, time_s + stall_s));
+}
+
+TEST(FrequencyLoop, DoesNotRepeatAnEntryThatIsReportedAtTheEndOfItsLife) {
+  double max_ratio = 0;
+  for (const double time_s : {3.0, 3.05, 3.1, 3.15}) {
+    SimulatedRun run = simulate_stalled_losses("detectors", time_s, 0.377);
+    double lost_mw = 0;
+    for (const auto& detection : run.records["detections"]) {
+      lost_mw += detection.at("power_mw").get<double>();
+    }
+    max_ratio = std::max(max_ratio, run.findings.physical_outcome.sum_shed_mw() / lost_mw);
+  }
+  EXPECT_KNOWN_BUG(max_ratio <= 1);
+}
+
 TEST(FrequencyLoop, DoesNotRepeatAnEntryThatAStallHasDelayed) {
   for (const char* const nodes : {"detectors", "substations"}) {
     for (const double time_s : {3.0, 3.05, 3.1, 3.15}) {
-      audit::PhysicalOutcome outcome = simulate_outcome(fmt::format(R"(
-  {{at_s = 2.99, action = "pause", nodes = "{0}"}},
-  {{at_s = {1}, action = "trip", contingencies = [0, 2, 3]}},
-  {{at_s = {2}, action = "resume", nodes = "{0}"}})",
-                                                                    nodes, time_s, time_s + 0.32));
+      SimulatedRun run = simulate_stalled_losses(nodes, time_s, 0.32);
+      audit::PhysicalOutcome& outcome = run.findings.physical_outcome;
+      EXPECT_THAT(run.findings.violations, testing::IsEmpty());
       EXPECT_TRUE(outcome.is_secure());
       EXPECT_EQ(outcome.shed_mw["frequency_loop"], 0) << nodes << " at " << time_s;
     }

@@ -60,6 +60,7 @@ The [manual](../README.md#documentation) describes the product of today.
 - [When every node needs a repair](mass-repair.md)
 - [Where the time goes at the target size](time-breakdown.md)
 - [Running on many machines, and the stress size](multi-host.md)
+- [The target size on many hosts, before and after the work on speed](target-size-on-many-hosts.md)
 - [The cost of checking an event's signature](signatures.md)
 
 ## The trip path

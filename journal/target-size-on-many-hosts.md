@@ -40,8 +40,25 @@ Commit cfe6e0c0 has the deltas, the kept network analysis and the new bound on t
 | A | 267, 386, 830 | 401, 637, 790 | 2,000, 2,195, 2,418 | 3.4, 77, 81 | 7.5, 12.2 | 372, 693 |
 | B | 270, 397, 650 | 332, 636, 973 | 2,000, 2,065, 2,689 | 3.7, 4.0, 4.3 | 8.6, 16.1 | 204, 849 |
 
-The stretch size ran on 2a114e49, with quiet hosts too. Its cold start converged: half of the nodes were armed in 2.0 s, and 90% in 4.8 s. But the push of 1.7 million copies on each plane then saturated the 27 field hosts,
+## The stretch size
+
+It ran on 2a114e49, with quiet hosts too. Its cold start converged: half of the nodes were armed in 2.0 s, and 90% in 4.8 s. But the push of 1.7 million copies on each plane then saturated the 27 field hosts,
 at 85% of their CPU, and their emulators delivered notices up to 1.2 s late. Most substations were degraded by the first loss. Of 1,247 due trips, 554 were late or missing, three checks of P1 failed, and one shed was 72 MW for 324.
 No trip was repeated and no record was lost. So a fourth question needs more machines:
 
 4. With 300 substations on a host in place of 500, on 48 machines, does the scheme itself carry the stretch size?
+
+Commit 83ed2a86 sends each copy of so large a push on one plane, and has smaller deltas. It ran once on those machines, so the run does not separate the two changes from the larger test bed. No host lost over 0.1 core.
+The leader lost its power at 39 s, and a zone of three hosts was cut off from 64 to 79 s, between the losses.
+
+| phase, in ms | half | 90% | last | why the last were last |
+| --- | --- | --- | --- | --- |
+| A node is armed, since the first push | 931 | 1,920 | 4,047 | The first table is pushed whole. |
+| The leader computes a steady table | 417 | 508 | 528 | |
+| The same, within 10 s of a step | 477 | 618 | 1,117 | |
+| Between pushes | 1,992 | 2,099 | 4,801 | The power cut. The next longest was 2,381. |
+| A substation has tripped, above its path | 39 | 77 | 177 | Delivery in four events, the storm budget in one, and a lost packet in one. |
+| A controller has reported a target | 99 | 116 | 118 | |
+
+The hosts were a third busy. A substation used 6.8 ms of CPU in a period, and a detector, which relays the push, 22.5. No trip used the local default, and only P2 failed: the first loss had 40 late trips, up to 187 ms.
+The audit attributes those to delivery, and nearly every field host's emulator was 120 to 165 ms late for 1% of its notices. A detector's 19,000 copies all pass through its own host's emulator, which is the likely queue.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "scheme/protocol/balance_step.hpp"
 #include "scheme/protocol/default_layout.hpp"
@@ -80,7 +81,7 @@ bool EventLog::is_preferred(const EventRecord& report) const {
 bool EventLog::would_change(const EventRecord& report, TimePoint now) const {
   const EventRecord* const known = find_loss(report);
   return known == nullptr ||
-         (is_preferred(report) &&
+         (outranks_report(report, *known) &&
           (now <= std::min(report.detected_at, known->detected_at) + timing::trip_deadline ||
            (known->send_delay > Duration{} && now <= known->detected_at + known->hold) ||
            is_newly_sent_after_expiry(*known, now) ||
@@ -99,9 +100,12 @@ void EventLog::record_arrival(const EventRecord& report, TimePoint received_at) 
   };
   if (std::ranges::any_of(find_events_since(report.detected_at - timing_.event_life),
                           has_overtaken)) {
-    late_arrivals_[late_arrival_count_++ % late_arrivals_.size()] = {
-        report.id.contingency, report.detected_at, received_at};
-    reset_states(TimePoint::min());
+    const bool is_full = late_arrival_count_ >= late_arrivals_.size();
+    const LateArrival erased =
+        std::exchange(late_arrivals_[late_arrival_count_++ % late_arrivals_.size()],
+                      {report.id.contingency, report.detected_at, received_at});
+    reset_states(std::min(report.detected_at, is_full ? erased.detected_at : no_deadline) -
+                 timing::arrival_bound);
   }
 }
 
@@ -125,11 +129,22 @@ void EventLog::replace_report(const EventRecord& report) {
 
 // A report takes part in the choice of version only for the events after it in version order.
 void EventLog::reset_states(TimePoint changed_at) {
-  const auto first_affected = std::ranges::find_if(events_, [&](const EventRecord& event) {
-    return std::max(event.detected_at, get_version_order(event).first) >= changed_at;
-  });
-  states_.resize(first_affected - events_.begin());
-  states_.resize(events_.size(), {++revision_});
+  // The events that were detected before changed_at have kept their indices.
+  states_.resize(events_.size() - find_events_since(changed_at).size());
+  states_.erase(
+      std::ranges::find_if(
+          states_, [&](const EventState& state) { return state.version_time >= changed_at; }),
+      states_.end());
+  ++revision_;
+  while (states_.size() < events_.size()) {
+    states_.push_back({revision_, find_version_time(events_[states_.size()])});
+  }
+}
+
+const EventLog::EventState* EventLog::find_state(const EventRecord& event) const {
+  const bool is_logged =
+      !std::less()(&event, events_.data()) && std::less()(&event, events_.data() + events_.size());
+  return is_logged ? &states_[&event - events_.data()] : nullptr;
 }
 
 const EventRecord* EventLog::find_loss(const EventRecord& report) const {
@@ -165,27 +180,30 @@ TableId EventLog::get_named_table(const EventRecord& event, bool& uses_own_table
   return event.table.version != default_version ? event.table : find_own_table_(event.detected_at);
 }
 
-std::pair<TimePoint, EventId> EventLog::get_version_order(const EventRecord& event) const {
+TimePoint EventLog::find_version_time(const EventRecord& event) const {
   for (const LateArrival& arrival :
        std::span(late_arrivals_).first(std::min(late_arrival_count_, late_arrivals_.size()))) {
     if (arrival.contingency == event.id.contingency &&
         std::chrono::abs(arrival.detected_at - event.detected_at) <= timing::arrival_bound) {
-      return {arrival.received_at, event.id};
+      return arrival.received_at;
     }
   }
-  return {get_version_time(event), event.id};
+  return get_version_time(event);
+}
+
+inline std::pair<TimePoint, EventId> EventLog::get_version_order(const EventRecord& event) const {
+  const EventState* const state = find_state(event);
+  return {state != nullptr ? state->version_time : find_version_time(event), event.id};
 }
 
 TableId EventLog::choose_table(const EventRecord& event) const {
-  const bool is_logged =
-      !std::less()(&event, events_.data()) && std::less()(&event, events_.data() + events_.size());
-  const EventState* const state = is_logged ? &states_[&event - events_.data()] : nullptr;
-  if (is_logged && state->table) {
+  const EventState* const state = find_state(event);
+  if (state != nullptr && state->table) {
     return *state->table;
   }
   bool uses_own_table = false;
   const TableId table = compute_table_choice(event, uses_own_table);
-  if (is_logged && !uses_own_table) {
+  if (state != nullptr && !uses_own_table) {
     state->table = table;
   }
   return table;

@@ -128,6 +128,8 @@ class EventLog {
 
   struct EventState {
     std::uint64_t revision = 0;
+    /// The result of find_version_time.
+    TimePoint version_time{};
     /// The result of choose_table, unless that depends on find_own_table_.
     mutable std::optional<TableId> table;
   };
@@ -137,7 +139,10 @@ class EventLog {
   /// Both set uses_own_table if they call find_own_table_.
   TableId compute_table_choice(const EventRecord& event, bool& uses_own_table) const;
   TableId get_named_table(const EventRecord& event, bool& uses_own_table) const;
+  /// nullptr unless event is a reference into the log.
+  const EventState* find_state(const EventRecord& event) const;
   /// get_version_time, or the time of a late arrival.
+  TimePoint find_version_time(const EventRecord& event) const;
   std::pair<TimePoint, EventId> get_version_order(const EventRecord& event) const;
 
   TableLookup find_own_table_;

@@ -109,7 +109,14 @@ bool EpisodeBalance::add_event(const CommonSection& common, const EventRecord& e
     members_.push_back(id);
     has_late_member_ |= has_earlier_loss && rule != nullptr && !rule->is_on_other_island;
   }
+  series.is_plain = is_plain_opening(series, rule);
   return true;
+}
+
+bool EpisodeBalance::is_plain_opening(const Series& series, const ContingencyRule* armed_rule) {
+  return series.is_member && series.stated_kw == 0 && series.level_kw == series.min_level_kw &&
+         (armed_rule == nullptr || armed_rule->max_excess == 0 ||
+          series.witnessed_kw - series.min_level_kw <= armed_rule->max_power_kw);
 }
 
 double EpisodeBalance::sum_supply_kw(const CommonSection& common) const {
@@ -193,7 +200,7 @@ PrefixBalance EpisodeBalance::compute_balance(const CommonSection& common) const
   PrefixBalance balance{.other_supply = stated_supply_, .has_late_member = has_late_member_};
   std::int64_t surplus_kw = manual_shed_kw_;
   for (const Series& series : series_) {
-    if (is_on_other_island(common, series.contingency)) {
+    if (series.is_plain || is_on_other_island(common, series.contingency)) {
       continue;
     }
     const bool is_shed_for = is_armed(common, series.contingency);

@@ -50,8 +50,13 @@ class EpisodeBalance {
     bool is_member = false;
     /// The EventRecord::lost_supply_kw of its first record, or 0.
     std::int64_t stated_kw = 0;
+    /// The result of is_plain_opening.
+    bool is_plain = false;
   };
 
+  /// Whether the series adds nothing to compute_balance, whatever the other series are. Nearly all
+  /// of a storm's are such, and compute_balance runs for each prefix.
+  static bool is_plain_opening(const Series& series, const ContingencyRule* armed_rule);
   /// What the series adds to the balance beyond its contingency's own rule, in balance units.
   std::uint64_t count_other_supply(const CommonSection& common, const Series& series) const;
   /// What a radial line's stated loss exceeds its rule and the losses behind it by, likewise.

@@ -111,8 +111,7 @@ void FieldNode::handle_notice(NodeId sender, const EventNotice& notice, TimePoin
     }
   }
   // In the log it would become live, or count as an open event, once its date had come.
-  if (clock_.is_in_future(notice.event.detected_at, now) ||
-      !has_episode_records(events_, notice.episode_digests)) {
+  if (clock_.is_in_future(notice.event.detected_at, now) || lacks_earlier_events(notice)) {
     return;
   }
   if (!notice.event.id.is_test) {
@@ -166,6 +165,10 @@ bool FieldNode::may_lack_open_events(TimePoint now) const {
   const CachedTable* const table = tables_.find_usable(now);
   return (table != nullptr ? table->id.snapshot_time : now - timing::table_life) <
          clock_.get_start_time();
+}
+
+bool FieldNode::lacks_earlier_events(const EventNotice& notice) const {
+  return !has_episode_records(events_, notice.episode_digests);
 }
 
 bool FieldNode::is_record_new(const EventRecord& record, Duration monotonic) const {

@@ -60,6 +60,8 @@ class FieldNode {
   /// Returns whether the notice would change nothing, so that its signature need not be checked.
   /// One that has also expired is counted.
   bool drop_if_redundant(const EventNotice& notice, Duration monotonic);
+  /// Whether the notice has the digest of a record that the log lacks, and so would be ignored.
+  bool lacks_earlier_events(const EventNotice& notice) const;
   /// Whether the record would change the event log.
   bool is_record_new(const EventRecord& record, Duration monotonic) const;
   /// Whether no subset of the records, which are not empty, would make the node act. It changes no

@@ -1,1 +1,1 @@
-ras_add_test(daemon_test ras_daemon)
+ras_add_test(daemon_test ras_daemon ras_substation)

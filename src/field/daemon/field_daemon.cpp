@@ -137,33 +137,18 @@ bool FieldDaemon::screen_fragment(ByteView datagram) {
 }
 
 bool FieldDaemon::screen_notice(ByteView datagram) {
-  const Duration monotonic = read_monotonic_clock();
-  const auto fingerprint = recent_notices_.compute_fingerprint(datagram);
-  if (recent_notices_.contains(fingerprint, monotonic)) {
-    return true;
+  const auto verdict = notice_filter_.screen_datagram(datagram, read_monotonic_clock());
+  if (verdict != NoticeFilter::Verdict::dropped) {
+    deadline_.reset();
   }
-  recent_notices_.add(fingerprint, monotonic);
-  const EventNotice* const notice = peek_event_notice(datagram, last_notice_.message);
-  if (notice == nullptr) {
-    return false;
-  }
-  if (node_.drop_if_redundant(*notice, monotonic)) {
-    return true;
-  }
-  deadline_.reset();
-  return deferred_notices_.try_add(node_, *notice, monotonic, datagram.begin(), datagram.end());
+  return verdict != NoticeFilter::Verdict::due;
 }
 
 void FieldDaemon::handle_deferred_notices() {
-  for (const Bytes& datagram : deferred_notices_.take_inputs()) {
-    open_unless_redundant(datagram);
-  }
-}
-
-void FieldDaemon::open_unless_redundant(ByteView notice) {
-  if (!node_.drop_if_redundant(*peek_event_notice(notice, last_notice_.message),
-                               read_monotonic_clock())) {
-    open_datagram(notice, std::nullopt);
+  for (const Bytes& datagram : notice_filter_.take_deferred_datagrams()) {
+    if (notice_filter_.is_still_needed(datagram, read_monotonic_clock())) {
+      open_datagram(datagram, std::nullopt);
+    }
   }
 }
 
@@ -264,7 +249,7 @@ ClockReading FieldDaemon::read_queued_input() {
 
 void FieldDaemon::handle_timers() {
   Duration monotonic = read_monotonic_clock();
-  if (monotonic >= deferred_notices_.get_deadline()) {
+  if (monotonic >= notice_filter_.get_deadline()) {
     handle_deferred_notices();
   }
   if (monotonic >= node_.get_deadline()) {
@@ -299,7 +284,7 @@ Duration FieldDaemon::get_deadline() const {
   const Duration clock_offset = node_.get_time({}).time_since_epoch();
   return std::min({node_.get_deadline(), station_deadline.time_since_epoch() - clock_offset,
                    probe_schedule_ ? probe_schedule_->get_deadline() : Duration::max(),
-                   unicast_.get_deadline(), deferred_notices_.get_deadline()});
+                   unicast_.get_deadline(), notice_filter_.get_deadline()});
 }
 
 void FieldDaemon::send_message(const OutgoingMessage& outgoing) {

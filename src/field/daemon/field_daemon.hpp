@@ -7,11 +7,11 @@
 #include "config/first_feeders.hpp"
 #include "config/identity_files.hpp"
 #include "field/daemon/daemon_program.hpp"
+#include "field/daemon/notice_filter.hpp"
 #include "field/daemon/path_supervision.hpp"
 #include "field/daemon/recent_datagrams.hpp"
 #include "field/daemon/replay_window_file.hpp"
 #include "field/daemon/unicast_scheduler.hpp"
-#include "field/deferred_notices.hpp"
 #include "net/goose/station_lan.hpp"
 #include "net/transport/event_loop.hpp"
 #include "net/transport/wan.hpp"
@@ -40,7 +40,6 @@ class FieldDaemon {
   /// Returns whether the fragment is a copy of a recent one, as from the other plane.
   bool screen_fragment(ByteView datagram);
   void handle_deferred_notices();
-  void open_unless_redundant(ByteView notice);
   /// received_at is the kernel's timestamp.
   void open_datagram(ByteView datagram, std::optional<TimePoint> received_at);
   void handle_station_messages(std::span<const StationMessage> messages);
@@ -92,10 +91,9 @@ class FieldDaemon {
   ReceivedMessage last_notice_{.message = make_notice_buffer()};
   /// By how much the last iteration of the loop overran its deadline.
   Duration wake_up_delay_{};
-  RecentDatagrams recent_notices_;
+  NoticeFilter notice_filter_{node_, last_notice_.message};
   /// A push delivers about this many in the longest skew between the planes.
   RecentDatagrams recent_fragments_{128};
-  DeferredNotices<Bytes> deferred_notices_;
   Bytes datagram_;
   Bytes telemetry_segments_;
   std::size_t telemetry_segment_size_ = 0;

@@ -54,6 +54,8 @@ The [manual](../README.md#documentation) describes the product of today.
 - [Late tables fed on themselves](table-repair.md)
 - [A faster AC check, and what the gain buys](ac-speed.md)
 - [The field nodes' processor time and memory](field-cpu.md)
+- [A field node's steady processor time, against its wake-ups](field-wake-ups.md)
+- [A field node's work in a storm](storm-notices.md)
 - [A field node's cost on a large grid](field-node-cost.md)
 - [Large tables in the field](large-tables.md)
 - [Tables as deltas](table-deltas.md)

@@ -5,7 +5,6 @@
 #include "arming/analysis/coupled_triples.hpp"
 #include "arming/analysis/excess_search.hpp"
 #include "arming/analysis/miscounted_triples.hpp"
-#include "arming/analysis/pair_filter.hpp"
 #include "arming/analysis/triple_search.hpp"
 #include "arming/planning/kept_pairs.hpp"
 #include "base/parallel_for.hpp"
@@ -26,7 +25,6 @@ constexpr Batching mixed_batching = {4, 1024};
 constexpr Batching screen_batching = {256, 256};
 constexpr Batching restore_batching = {32, 2048};
 constexpr Batching program_batching = {1, 512};
-constexpr std::size_t first_members_per_tile = 16;
 
 // Budgets, for each participant. They bound the time and the size of the table on any grid; a
 // case that they leave insecure is alarmed.
@@ -103,7 +101,8 @@ class CombinationSearch {
       amendments_.reserve(kept_.plan->pair_amendments.size() * 5 / 4);
     }
     const KeptPairs kept_pairs(table_, kept_);
-    const std::vector<ContingencySet> pairs = list_dependent_pairs(kept_pairs);
+    const std::vector<ContingencySet> pairs =
+        kept_pairs.list_dependent_pairs(participants_, thread_count_);
     mark_phase_end("pair_filter");
     secure_pairs(pairs, kept_pairs);
     add_pending_amendments();
@@ -532,28 +531,6 @@ class CombinationSearch {
     append(unrelievable_pairs_, results.unrelievable_pairs);
     append(reviewed_pairs_, results.reviewed_pairs);
     optimization_count_ += results.optimization_count;
-  }
-
-  /// In tiles of a few first members, which read the same cache lines of each second member's
-  /// vectors. A kept pair changes only at its review, so that successive tables differ less.
-  std::vector<ContingencySet> list_dependent_pairs(const KeptPairs& kept) const {
-    const PairFilter filter(table_, participants_, thread_count_);
-    std::vector<std::vector<ContingencySet>> tiles(participants_.size() / first_members_per_tile +
-                                                   1);
-    run_parallel_chunks(
-        participants_.size(), first_members_per_tile, thread_count_, [&](auto begin, auto size) {
-          for (std::size_t second = begin + 1; second < participants_.size(); ++second) {
-            for (std::size_t first = begin; first < std::min(begin + size, second); ++first) {
-              if (const ContingencySet pair = {participants_[first], participants_[second]};
-                  kept.contains(pair) || !filter.is_independent(pair)) {
-                tiles[begin / first_members_per_tile].push_back(pair);
-              }
-            }
-          }
-        });
-    std::vector<ContingencySet> pairs;
-    std::ranges::for_each(tiles, [&](const auto& tile) { append(pairs, tile); });
-    return pairs;
   }
 
   /// In ascending order.

@@ -1,11 +1,18 @@
 #include "arming/planning/kept_pairs.hpp"
 
+#include <numeric>
+
+#include "arming/analysis/pair_filter.hpp"
+#include "base/parallel_for.hpp"
+#include "base/sort_unique.hpp"
+
 namespace ras {
 namespace {
 
 /// A review leaves a secure amendment as it is while the entry is within this multiple of a new
 /// one. Each change is sent to every field node.
 constexpr double max_kept_load_ratio = 1.03;
+constexpr std::size_t first_members_per_tile = 16;
 
 /// Replaces the last amendment of results, which is the new one for the pair of kept.
 void prefer_kept_amendment(CaseVerifier& verifier, const KeptAmendment& kept,
@@ -31,6 +38,7 @@ const KeptAmendment* find_amendment(std::span<const KeptAmendment> amendments,
 KeptPairs::KeptPairs(const DraftTable& table, const KeptSingles& kept)
     : table_(table),
       kept_(kept),
+      amendment_offsets_(table.get_singles().size() + 1),
       amended_pairs_(table.get_singles().size()),
       insecure_pairs_(table.get_singles().size()) {
   if (kept.plan == nullptr) {
@@ -43,16 +51,52 @@ KeptPairs::KeptPairs(const DraftTable& table, const KeptSingles& kept)
   };
   for (const KeptAmendment& amendment : kept.plan->pair_amendments) {
     insert_pair(amendment.contingencies, amended_pairs_);
+    if (const ContingencyId first = amendment.contingencies[0];
+        first < table.get_singles().size()) {
+      ++amendment_offsets_[first + 1];
+    }
   }
+  std::partial_sum(amendment_offsets_.begin(), amendment_offsets_.end(),
+                   amendment_offsets_.begin());
   for (const ContingencySet& pair : kept.plan->insecure_pairs) {
     insert_pair(pair, insecure_pairs_);
   }
 }
 
 const KeptAmendment* KeptPairs::find_pair_amendment(const ContingencySet& pair) const {
-  return amended_pairs_.contains(pair[0], pair[1])
-             ? find_amendment(kept_.plan->pair_amendments, pair)
-             : nullptr;
+  if (!amended_pairs_.contains(pair[0], pair[1])) {
+    return nullptr;
+  }
+  return find_amendment(std::span(kept_.plan->pair_amendments)
+                            .first(amendment_offsets_[pair[0] + 1])
+                            .subspan(amendment_offsets_[pair[0]]),
+                        pair);
+}
+
+// In tiles of a few first members, which read the same cache lines of each second member's vectors.
+std::vector<ContingencySet> KeptPairs::list_dependent_pairs(
+    std::span<const ContingencyId> participants, std::size_t thread_count) const {
+  const PairFilter filter(table_, participants, thread_count);
+  // A kept pair changes only at its review, so that successive tables differ less.
+  const auto is_dependent = [&](ContingencyId first, ContingencyId second) {
+    return amended_pairs_.contains(first, second) || insecure_pairs_.contains(first, second) ||
+           !filter.is_independent({first, second});
+  };
+  std::vector<std::vector<ContingencySet>> tiles(participants.size() / first_members_per_tile + 1);
+  run_parallel_chunks(
+      participants.size(), first_members_per_tile, thread_count, [&](auto begin, auto size) {
+        for (std::size_t second = begin + 1; second < participants.size(); ++second) {
+          for (std::size_t first = begin; first < std::min(begin + size, second); ++first) {
+            if (is_dependent(participants[first], participants[second])) {
+              tiles[begin / first_members_per_tile].push_back(
+                  {participants[first], participants[second]});
+            }
+          }
+        }
+      });
+  std::vector<ContingencySet> pairs;
+  std::ranges::for_each(tiles, [&](const auto& tile) { append(pairs, tile); });
+  return pairs;
 }
 
 void KeptPairs::check_pair(CaseVerifier& verifier, const ContingencySet& pair,

@@ -18,10 +18,9 @@ class KeptPairs {
   /// table and kept must outlive this. kept.plan may be null.
   KeptPairs(const DraftTable& table, const KeptSingles& kept);
 
-  /// Whether the pair was amended or insecure.
-  bool contains(const ContingencySet& pair) const {
-    return amended_pairs_.contains(pair[0], pair[1]) || insecure_pairs_.contains(pair[0], pair[1]);
-  }
+  /// The pairs of the participants that need check_pair, in the order in which that is fastest.
+  std::vector<ContingencySet> list_dependent_pairs(std::span<const ContingencyId> participants,
+                                                   std::size_t thread_count) const;
   /// With no linear program. A pair that needs one is only added to results.failed_pairs or to
   /// results.reviewed_pairs.
   void check_pair(CaseVerifier& verifier, const ContingencySet& pair,
@@ -39,6 +38,8 @@ class KeptPairs {
 
   const DraftTable& table_;
   const KeptSingles& kept_;
+  /// By first member, and one more for the end: the index of its first pair amendment in the plan.
+  std::vector<std::size_t> amendment_offsets_;
   PairSet amended_pairs_;
   PairSet insecure_pairs_;
 };

@@ -14,9 +14,20 @@ using PartnerMask = std::uint16_t;
 
 /// A smaller determinant of the coupling amplifies the rounding of floats.
 constexpr float min_superposed_determinant = 0.02F;
+/// Two entries with more buses than this can share so many that a power flow is faster.
+constexpr std::size_t max_shared_bus_count = 64;
+/// This many PartnerRows fit into the first-level cache.
+constexpr std::size_t rows_per_transposition = 64;
 
 PartnerValues expand_mask(PartnerMask mask) {
-  return PartnerValues::NullaryExpr([mask](Eigen::Index lane) { return float(mask >> lane & 1); });
+  static constexpr std::array<std::uint32_t, partner_count> bits = {
+      1, 2, 4, 8, 16, 32, 64, 128, 256, 512, 1024, 2048, 4096, 8192, 16384, 32768};
+  PartnerValues values;
+#pragma omp simd
+  for (int lane = 0; lane < partner_count; ++lane) {
+    values[lane] = (mask & bits[lane]) != 0 ? 1.0F : 0.0F;
+  }
+  return values;
 }
 
 /// The partners' values of one row of a flow vector. See SingleExposure.
@@ -56,20 +67,43 @@ class PartnerBlock {
     rows_.resize(outages_.get_intact_flows().size());
     rank_masks_.assign(table_.get_order().feeders.size(), 0);
     unit_masks_.assign(table_.get_common().units.size(), 0);
-    usable_ = 0;
+    usable_ = large_ = 0;
     for (int lane = 0; lane < partner_count; ++lane) {
       load_partner(lane);
     }
+    for (std::size_t begin = 0; begin < used_rows_.size(); begin += rows_per_transposition) {
+      const std::size_t size = std::min(rows_per_transposition, used_rows_.size() - begin);
+      for (int lane = 0; lane < partner_count; ++lane) {
+        load_rows(lane, used_rows_.subspan(begin, size));
+      }
+    }
+  }
+
+  /// The first reads of check_single, each of which would wait for memory.
+  void prefetch_single(ContingencyId id) const {
+    const SingleExposure& single = singles_[id];
+    if (!single.can_superpose) {
+      return;
+    }
+    for (const float* const values : {single.changes.data(), single.added_margins.data(),
+                                      outages_.get_outage_columns().col(id).data()}) {
+      __builtin_prefetch(values + get_first_element_row());
+      __builtin_prefetch(values + get_first_element_row() + count_ - 1);
+    }
+    __builtin_prefetch(single.added_margins.data() + outages_.get_element_row(id));
+    __builtin_prefetch(single.rows.data());
+    __builtin_prefetch(single.ranks.data());
   }
 
   /// The partners with which each row that the single exposes is secure.
   PartnerMask check_single(ContingencyId id) {
     const SingleExposure& single = singles_[id];
     PartnerMask partners = single.can_superpose ? exclude_unit_conflicts(single) : 0;
+    partners &= single.buses.size() > max_shared_bus_count ? ~large_ : ~0;
     if (partners == 0) {
       return 0;
     }
-    list_shared_loads(single);
+    list_shared_loads(single, partners);
     const PairTerms terms = compute_pair_terms(id);
     float max_exposure_mw = 0;
     for (int lane = 0; lane < partner_count; ++lane) {
@@ -85,8 +119,8 @@ class PartnerBlock {
 
  private:
   struct SharedLoad {
-    /// Into SingleExposure::buses.
-    Eigen::Index bus_index = 0;
+    /// Of its bus.
+    const float* column = nullptr;
     PartnerValues loads_mw;
   };
 
@@ -102,23 +136,31 @@ class PartnerBlock {
     has_units_.at(lane) = !partner.units.empty();
     element_added_margins_mw_[lane] = 0;
     if (!partner.can_superpose) {
-      for (const std::uint32_t row : used_rows_) {
+      return;
+    }
+    element_added_margins_mw_[lane] = partner.added_margins[get_first_element_row() + lane];
+    const auto bit = static_cast<PartnerMask>(1U << lane);
+    usable_ |= bit;
+    large_ |= partner.buses.size() > max_shared_bus_count ? bit : 0;
+    std::ranges::for_each(partner.ranks, [&](Rank rank) { rank_masks_[rank] |= bit; });
+    std::ranges::for_each(partner.units, [&](std::uint32_t unit) { unit_masks_[unit] |= bit; });
+  }
+
+  void load_rows(int lane, std::span<const std::uint32_t> rows) {
+    if ((usable_ >> lane & 1) == 0) {
+      for (const std::uint32_t row : rows) {
         auto& [changes, added_margins, transfer_effects] = rows_[row];
         changes[lane] = added_margins[lane] = transfer_effects[lane] = 0;
       }
       return;
     }
+    const SingleExposure& partner = singles_[first_ + lane];
     const auto column = outages_.get_outage_columns().col(first_ + lane);
-    for (const std::uint32_t row : used_rows_) {
+    for (const std::uint32_t row : rows) {
       rows_[row].changes[lane] = partner.changes[row];
       rows_[row].added_margins[lane] = partner.added_margins[row];
       rows_[row].transfer_effects[lane] = column[row];
     }
-    element_added_margins_mw_[lane] = partner.added_margins[get_first_element_row() + lane];
-    const auto bit = static_cast<PartnerMask>(1U << lane);
-    usable_ |= bit;
-    std::ranges::for_each(partner.ranks, [&](Rank rank) { rank_masks_[rank] |= bit; });
-    std::ranges::for_each(partner.units, [&](std::uint32_t unit) { unit_masks_[unit] |= bit; });
   }
 
   Eigen::Index get_first_element_row() const { return outages_.get_element_row(first_); }
@@ -158,20 +200,20 @@ class PartnerBlock {
     return partners;
   }
 
-  void list_shared_loads(const SingleExposure& single) {
+  void list_shared_loads(const SingleExposure& single, PartnerMask partners) {
     shared_loads_.clear();
     auto rank = single.ranks.begin();
-    for (Eigen::Index index = 0; index < std::ssize(single.buses); ++index) {
-      for (const auto end = rank + std::ptrdiff_t(single.buses[index].rank_count); rank != end;
-           ++rank) {
-        if (rank_masks_[*rank] == 0) {
+    for (const auto [column, rank_count] : single.buses) {
+      for (const auto end = rank + std::ptrdiff_t(rank_count); rank != end; ++rank) {
+        const PartnerMask sharing = rank_masks_[*rank] & partners;
+        if (sharing == 0) {
           continue;
         }
-        if (shared_loads_.empty() || shared_loads_.back().bus_index != index) {
-          shared_loads_.push_back({index, PartnerValues::Zero()});
+        if (shared_loads_.empty() || shared_loads_.back().column != column) {
+          shared_loads_.push_back({column, PartnerValues::Zero()});
         }
         shared_loads_.back().loads_mw +=
-            table_.get_order().feeders[*rank].load_mw * expand_mask(rank_masks_[*rank]);
+            table_.get_order().feeders[*rank].load_mw * expand_mask(sharing);
       }
     }
   }
@@ -200,8 +242,7 @@ class PartnerBlock {
     // What each member's single does to the other's element, and each transfer to the other.
     PartnerValues own_flows_mw = element.changes;
     PartnerValues partner_flows_mw = read_element_rows(single.changes.data());
-    for (const auto& [bus_index, loads_mw] : shared_loads_) {
-      const float* const column = single.buses[bus_index].column;
+    for (const auto& [column, loads_mw] : shared_loads_) {
       own_flows_mw -= loads_mw * column[own_row];
       partner_flows_mw -= loads_mw * read_element_rows(column);
     }
@@ -239,7 +280,6 @@ class PartnerBlock {
                              float max_exposure_mw) const {
     return run_vectorized([&] {
       std::array<std::uint32_t, partner_count> failures{};
-      const float* bus_effects = single.bus_effects.data();
       for (const ExposedRow& exposed : single.rows) {
         if (exposed.min_change_mw > max_exposure_mw) {
           break;
@@ -247,13 +287,12 @@ class PartnerBlock {
         const PartnerRow& row = rows_[exposed.row];
         std::array<float, partner_count> shared_effects{};
         for (const SharedLoad& shared : shared_loads_) {
-          const float effect = bus_effects[shared.bus_index];
+          const float effect = shared.column[exposed.row];
 #pragma omp simd
           for (int lane = 0; lane < partner_count; ++lane) {
             shared_effects[lane] += effect * shared.loads_mw[lane];
           }
         }
-        bus_effects += single.bus_effects.rows();
 #pragma omp simd
         for (int lane = 0; lane < partner_count; ++lane) {
           const float flow = exposed.flow + row.changes[lane] - shared_effects[lane] +
@@ -286,6 +325,8 @@ class PartnerBlock {
   Eigen::Index count_ = 0;
   /// The partners that can superpose.
   PartnerMask usable_ = 0;
+  /// Those above max_shared_bus_count.
+  PartnerMask large_ = 0;
   /// By row of a flow vector. Only used_rows_ are set.
   std::vector<PartnerRow> rows_;
   /// By rank, and by unit: the partners whose entries have it.
@@ -337,6 +378,7 @@ PairFilter::PairFilter(const DraftTable& table, std::span<const ContingencyId> p
                      [&, block = PartnerBlock(table, singles, rows)](Eigen::Index index) mutable {
                        block.load_partners(index * partner_count);
                        for (ContingencyId id = 0; id < count; ++id) {
+                         block.prefetch_single(std::min<ContingencyId>(id + 1, count - 1));
                          secure_partners_(id, index) &= block.check_single(id);
                        }
                      });

@@ -8,8 +8,8 @@
 namespace ras {
 namespace {
 
-/// Each takes a pass over all rows. The pairs of a larger entry mostly reach into the balance list.
-constexpr std::size_t max_superposed_bus_count = 64;
+/// An entry's buses times the rows. Each bus takes a column in memory, and a pass over it.
+constexpr std::size_t max_superposed_element_count = 1'500'000;
 /// SingleExposure::max_change_mw is this share of the transfer, plus this multiple of its margin.
 constexpr float max_transfer_change_share = 0.5F;
 constexpr float max_transfer_margin_factor = 10;
@@ -115,8 +115,6 @@ void describe_exposed_rows(const OutageModel& outages, const Outage& outage,
                            std::span<const ShedLoad> loads, SingleExposure& single) {
   const UnitEffects& effects = outages.get_unit_effects();
   const Outage::MarginWeights weights = outage.compute_margin_weights();
-  single.bus_effects.resize(std::ssize(single.buses), std::ssize(single.rows));
-  float* bus_effect = single.bus_effects.data();
   for (ExposedRow& exposed : single.rows) {
     const std::uint32_t row = exposed.row;
     const float slope = outages.get_capacity_effect().get_slope_magnitude(row);
@@ -132,9 +130,6 @@ void describe_exposed_rows(const OutageModel& outages, const Outage& outage,
           direction * (1 - superposition_tolerance - outage.compute_margin(row, loads, direction));
     }
     exposed.margin_slope = slope + effects.bound_response_slope(single.units, row);
-    for (const SingleExposure::BusFeeders& bus : single.buses) {
-      *bus_effect++ = bus.column[row];
-    }
   }
 }
 
@@ -147,7 +142,7 @@ SingleExposure describe_exposure(const DraftTable& table, ContingencyId id, bool
   SingleExposure single{
       .can_superpose = true, .units = outage.get_units(), .ranks = shed.members.list_ranks()};
   const std::vector<ShedLoad> loads = group_ranks_by_bus(table, single);
-  if (outage.splits_grid() || loads.size() > max_superposed_bus_count) {
+  if (outage.splits_grid() || loads.size() * shed.effect.size() > max_superposed_element_count) {
     return {};
   }
   sum_totals(outages, outage, id, loads, single);

@@ -63,8 +63,6 @@ struct SingleExposure {
   /// In ascending order of min_change_mw, and complete up to max_change_mw.
   std::vector<ExposedRow> rows;
   float max_change_mw = 0;
-  /// By element of buses, and of rows: the effect of 1 MW.
-  Eigen::ArrayXXf bus_effects;
   /// The imbalance for which the single's own margins are, and ExposedRow::margin_slope of its
   /// element row.
   float imbalance_mw = 0;

@@ -5,22 +5,31 @@
 #include "scheme/table/default_codec.hpp"
 
 namespace ras {
+namespace {
 
-TableImage make_table_image(const ComputedTable& computed, FormatLevel level,
-                            std::size_t thread_count) {
+void check_decoding(bool is_decoded) {
+  if (!is_decoded) {
+    throw InputError("a section of the table exceeds the limits of the table format");
+  }
+}
+
+}  // namespace
+
+TableImage make_table_image(const ComputedTable& computed, FormatLevel level) {
   TableImage image;
   if (computed.local_default) {
     image.common = encode_default_common(computed.local_default->common);
     std::ranges::transform(computed.local_default->zones, std::back_inserter(image.zones),
                            encode_default_zone);
   } else {
-    image = make_table_image(computed.table, level, thread_count);
+    image = make_table_image(computed.table, level);
   }
-  if (computed.local_default ? !decode_computed_table(image)
-                             : !decode_arming_table(image, ListForm::unpacked, thread_count)) {
-    throw InputError("a section of the table exceeds the limits of the table format");
-  }
+  check_decoding(decode_computed_table(image).has_value());
   return image;
+}
+
+void check_arming_image(const TableImage& image, std::size_t thread_count) {
+  check_decoding(decode_arming_table(image, ListForm::unpacked, thread_count).has_value());
 }
 
 std::optional<ComputedTable> decode_computed_table(const TableImage& image) {

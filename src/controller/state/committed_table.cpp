@@ -7,7 +7,6 @@
 #include "base/codec.hpp"
 #include "base/errors.hpp"
 #include "base/hex.hpp"
-#include "base/parallel_for.hpp"
 #include "scheme/table/entry_cache.hpp"
 
 namespace ras {
@@ -32,25 +31,15 @@ StoredTable assign_table_id(StoredTable stored, const TableId& id) {
   return stored;
 }
 
-StoredTable encode_computed_table(const ComputedTable& computed, FormatLevel level,
-                                  std::size_t thread_count) {
-  StoredTable stored;
-  run_concurrently(
-      thread_count,
-      {[&] { stored.image = make_table_image(computed, level, thread_count); },
-       [&] {
-         stored.details = encode_table_details(computed.details);
-         if (!decode_table_details(stored.details)) {
-           throw InputError("the details of the table are too large to be distributed");
-         }
-       }});
-  return stored;
+Bytes encode_stored_details(const TableDetails& details) {
+  Bytes encoded = encode_table_details(details);
+  if (!decode_table_details(encoded)) {
+    throw InputError("the details of the table are too large to be distributed");
+  }
+  return encoded;
 }
 
-StoredTable complete_stored_table(StoredTable stored, const TableId& id, const TableHeader& header,
-                                  std::uint64_t settings_revision) {
-  stored.image.header = header;
-  stored.settings_revision = settings_revision;
+StoredTable complete_stored_table(StoredTable stored, const TableId& id) {
   stored = assign_table_id(std::move(stored), id);
   if (!can_split_into_fragments(stored.image)) {
     throw InputError("version {} is too large to be distributed", id.version);
@@ -60,8 +49,10 @@ StoredTable complete_stored_table(StoredTable stored, const TableId& id, const T
 
 StoredTable make_stored_table(const ComputedTable& computed, const TableId& id,
                               const TableHeader& header, std::uint64_t settings_revision) {
-  return complete_stored_table(encode_computed_table(computed, header.format_level, 1), id, header,
-                               settings_revision);
+  StoredTable stored{make_table_image(computed, header.format_level),
+                     encode_stored_details(computed.details), settings_revision};
+  stored.image.header = header;
+  return complete_stored_table(std::move(stored), id);
 }
 
 StoredTable make_provisioned_table(TableImage image, Bytes details) {

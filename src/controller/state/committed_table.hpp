@@ -31,11 +31,10 @@ StoredTable assign_table_id(StoredTable stored, const TableId& id);
 /// id is as for assign_table_id.
 StoredTable make_stored_table(const ComputedTable& computed, const TableId& id,
                               const TableHeader& header, std::uint64_t settings_revision);
-/// The two halves of make_stored_table. The first gives only the sections and the details.
-StoredTable encode_computed_table(const ComputedTable& computed, FormatLevel level,
-                                  std::size_t thread_count);
-StoredTable complete_stored_table(StoredTable stored, const TableId& id, const TableHeader& header,
-                                  std::uint64_t settings_revision);
+/// The steps of make_stored_table besides the sections. Each throws InputError if its part is too
+/// large to be distributed.
+Bytes encode_stored_details(const TableDetails& details);
+StoredTable complete_stored_table(StoredTable stored, const TableId& id);
 
 /// Decompresses a table, which takes milliseconds at rated size. Aborts if it is malformed: it
 /// comes from the authenticated log.

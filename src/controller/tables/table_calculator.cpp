@@ -6,6 +6,7 @@
 #include "arming/network/radial_supplies.hpp"
 #include "arming/optimization/default_entry.hpp"
 #include "arming/optimization/table_plan.hpp"
+#include "arming/reporting/computed_image.hpp"
 #include "base/parallel_for.hpp"
 #include "base/phase_marks.hpp"
 #include "scheme/protocol/table_contents.hpp"
@@ -71,6 +72,22 @@ void complete_header(const GridModel& model, const GridSnapshot& snapshot, const
   if (header.format_level >= FormatLevel::level_2) {
     header.radial_supplies = describe_radial_supplies(model, credited, computed.details);
   }
+}
+
+/// Checks the sections while it computes the digest and the delta. previous may be null.
+StoredTable add_sections(StoredTable stored, const TableId& id, const TableImage& sections,
+                         const TablePointer& previous, std::size_t thread_count) {
+  stored.image.common = sections.common;
+  stored.image.zones = sections.zones;
+  const auto add_digest_and_delta = [&] {
+    stored = complete_stored_table(std::move(stored), id);
+    if (previous) {
+      stored.image.delta = make_table_delta(previous->image, stored.image, thread_count);
+    }
+  };
+  run_concurrently(thread_count,
+                   {add_digest_and_delta, [&] { check_arming_image(sections, thread_count); }});
+  return stored;
 }
 
 }  // namespace
@@ -158,21 +175,21 @@ Computation TableCalculator::make_leader_table(const TableInputs& inputs, Propos
                               .working_memory = &working_memory}),
                 *(ac_findings ? ac_findings : inherit_stored_findings(model, previous)));
             publish_import_limit(model, import_limit, revisions, snapshot->time, computed);
-            TableHeader header = base_header;
-            StoredTable stored;
-            run_concurrently(thread_count, {[&] {
-                                              stored = encode_computed_table(
-                                                  computed, base_header.format_level, thread_count);
-                                            },
-                                            [&] {
-                                              complete_header(model, *snapshot, settings->settings,
-                                                              credited, computed, header);
-                                            }});
-            stored = complete_stored_table(std::move(stored), id, header, settings->revision);
+            StoredTable stored{.image = {.header = base_header}};
+            TableImage sections;
+            run_concurrently(thread_count,
+                             {[&] {
+                                sections = make_table_image(computed.table,
+                                                            base_header.format_level, thread_count);
+                              },
+                              [&] { stored.details = encode_stored_details(computed.details); },
+                              [&] {
+                                complete_header(model, *snapshot, settings->settings, credited,
+                                                computed, stored.image.header);
+                              }});
             mark_phase_end("encoding");
-            if (previous) {
-              stored.image.delta = make_table_delta(previous->image, stored.image, thread_count);
-            }
+            stored.settings_revision = settings->revision;
+            stored = add_sections(std::move(stored), id, sections, previous, thread_count);
             mark_phase_end("delta");
             return ComputationResult{
                 .command = CommitTable{std::move(stored)},

@@ -144,7 +144,7 @@ class TableCalculation {
     TableDetails& details = computed.details;
     describe_state(details);
     const KeptSingles kept = follow_kept_plan(details);
-    SinglePlanner planner = plan_singles(draft, kept);
+    SinglePlanner& planner = planner_.emplace(plan_singles(draft, kept));
     mark_phase_end("singles");
     if (unit_trips_) {
       planner.arm_units(candidates_, options_.thread_count, options_.max_excess_work_count);
@@ -153,16 +153,16 @@ class TableCalculation {
     if (options_.next_plan != nullptr) {
       *options_.next_plan = start_plan(details, settings_);
     }
-    ExcessProof proof{options_.max_excess_work_count};
+    ExcessProof& proof = proof_.emplace(ExcessProof{options_.max_excess_work_count});
     planner.trim_singles(options_.next_plan, options_.thread_count, proof);
     mark_phase_end("trim");
     std::optional<PairUnitPlanner> pair_units;
     if (unit_trips_) {
       pair_units.emplace(draft, *unit_trips_, limits_, balance_);
     }
-    VerificationSummary summary = secure_table(model_, draft, limits_, options_, kept,
-                                               balance_.list_insecure_cases(order.available_mw),
-                                               pair_units ? &*pair_units : nullptr, proof);
+    VerificationSummary& summary = summary_ = secure_table(
+        model_, draft, limits_, options_, kept, balance_.list_insecure_cases(order.available_mw),
+        pair_units ? &*pair_units : nullptr, proof);
 
     mark_phase_end("other_sets");
     CommonSection& common = computed.table.common = draft.get_common();
@@ -170,7 +170,13 @@ class TableCalculation {
         options_.thread_count,
         {[&] { add_storm_budget(draft, limits_, safe_surplus_mw_, proof, options_, common); },
          [&] { export_table(draft, options_.thread_count, computed); },
-         [&] { details.cascade_limits = balance_.compute_cascade_limits(order.available_mw); }});
+         [&] { details.cascade_limits = balance_.compute_cascade_limits(order.available_mw); },
+         [&] { sort_unique(summary.insecure_cases); },
+         [&] {
+           if (options_.next_plan != nullptr) {
+             options_.next_plan->list_thresholds = draft.get_relief_lists().take_thresholds();
+           }
+         }});
     mark_phase_end("budget_and_export");
     if (options_.uses_level_1_rule()) {
       add_signed_balance(model_, settings_, order, balance_, limits_, computed.table.common);
@@ -512,9 +518,13 @@ class TableCalculation {
   std::optional<UnitTrips> unit_trips_;
   ShedLimits limits_;
   double safe_surplus_mw_ = 0;
+  /// From here on they are members so that ComputeOptions::working_memory has them.
   std::optional<OutageModel> outages_;
   ShedOrder order_;
   std::optional<DraftTable> draft_;
+  std::optional<SinglePlanner> planner_;
+  std::optional<ExcessProof> proof_;
+  VerificationSummary summary_;
 };
 
 }  // namespace

@@ -89,66 +89,79 @@ bool DraftTable::remove_amendment(const ContingencySet& pair) {
          std::exchange(amended_pair_loads_mw_(pair[1], pair[0]), 0) > 0;
 }
 
-std::vector<std::uint32_t> DraftTable::add_constraints(std::span<const Amendment> amendments) {
-  std::vector<std::uint32_t> indices;
+std::vector<DraftTable::NewTerm> DraftTable::add_constraints(
+    std::span<const Amendment> amendments) {
+  // Other threads have allocated the weights, so each would miss the cache.
+  constexpr std::size_t prefetch_distance = 8;
+  std::vector<NewTerm> terms;
+  terms.reserve(amendments.size() * 5 / 4);
   auto count = static_cast<std::uint32_t>(constraints_.size());
-  for (const Amendment& amendment : amendments) {
-    for (const ListWeight& weight : amendment.weights) {
-      const auto [item, is_new] = list_indices_.try_emplace(weight.list, count);
+  for (std::size_t index = 0; index < amendments.size(); ++index) {
+    __builtin_prefetch(
+        amendments[std::min(index + prefetch_distance, amendments.size() - 1)].weights.data());
+    const Amendment& amendment = amendments[index];
+    for (const auto& [list, weight, level] : amendment.weights) {
+      const auto [item, is_new] = list_indices_.try_emplace(list, count);
       count += is_new ? 1 : 0;
-      indices.push_back(item->second);
+      terms.push_back({{{amendment.contingencies, weight}, level}, item->second, list});
     }
     if (!amendment.plan.ranks.empty()) {
-      indices.push_back(count++);
+      terms.push_back({{{amendment.contingencies, 1}, 1}, count++, nullptr, &amendment.plan});
     }
   }
   constraints_.resize(count);
-  return indices;
+  return terms;
 }
 
-void DraftTable::add_amendments(std::span<const Amendment> amendments, std::size_t thread_count) {
-  const std::vector<std::uint32_t> indices = add_constraints(amendments);
+void DraftTable::add_term(const NewTerm& term) {
+  DraftConstraint& constraint = constraints_[term.constraint];
+  if (term.plan != nullptr) {
+    constraint = make_explicit_entry(term.draft.term.contingencies, term.plan->ranks,
+                                     term.plan->binding_branches);
+    return;
+  }
+  if (constraint.ranks.empty() && constraint.terms.empty()) {
+    constraint = *term.list;
+  }
+  constraint.terms.push_back(term.draft);
+}
+
+void DraftTable::store_amended_loads(std::span<const Amendment> amendments) {
   if (amended_pair_loads_mw_.size() == 0 && !amendments.empty()) {
     amended_pair_loads_mw_.setZero(std::ssize(singles_), std::ssize(singles_));
   }
-  // Each part has its own constraints and its own first members, and adds to them in order.
+  for (const Amendment& amendment : amendments) {
+    if (const ContingencySet& set = amendment.contingencies; set.size() == 2) {
+      amended_pair_loads_mw_(set[1], set[0]) = amendment.load_mw;
+    } else {
+      amended_triples_.emplace_back(set, amendment.load_mw);
+    }
+  }
+}
+
+void DraftTable::add_amendments(std::span<const Amendment> amendments, std::size_t thread_count) {
   constexpr std::size_t min_part_size = 500;
   const std::size_t part_count = std::min(thread_count, 1 + amendments.size() / min_part_size);
-  run_parallel_for(part_count, thread_count, [&](std::size_t part) {
-    const auto is_own = [&](std::size_t index) { return index / 16 % part_count == part; };
-    auto index = indices.begin();
-    for (const auto& [set, weights, plan, load_mw] : amendments) {
-      const bool is_own_pair = set.size() == 2 && is_own(set[0]);
-      const auto add_pair_weight = [&, &pair = set](std::uint32_t weight) {
-        if (is_own_pair) {
-          auto& list = pair_weights_[pair[0]];
-          list.insert(std::ranges::upper_bound(list, pair[1], {}, &PairWeight::second),
-                      {pair[1], *index, weight});
-        }
-        ++index;
+  const auto add_terms = [&] {
+    const std::vector<NewTerm> terms = add_constraints(amendments);
+    // Each part has its own constraints and its own first members, and adds to them in order.
+    run_parallel_for(part_count, part_count, [&](std::size_t part) {
+      const auto is_own = [&](std::uint32_t index) {
+        return index / 16 % std::uint32_t(part_count) == part;
       };
-      for (const auto& [list, weight, level] : weights) {
-        if (DraftConstraint& constraint = constraints_[*index]; is_own(*index)) {
-          if (constraint.ranks.empty() && constraint.terms.empty()) {
-            constraint = *list;
-          }
-          constraint.terms.push_back({{set, weight}, level});
+      for (const NewTerm& term : terms) {
+        if (is_own(term.constraint)) {
+          add_term(term);
         }
-        add_pair_weight(weight);
-      }
-      if (!plan.ranks.empty()) {
-        if (is_own(*index)) {
-          constraints_[*index] = make_explicit_entry(set, plan.ranks, plan.binding_branches);
+        if (const auto& [set, weight] = term.draft.term; set.size() == 2 && is_own(set[0])) {
+          auto& list = pair_weights_[set[0]];
+          list.insert(std::ranges::upper_bound(list, set[1], {}, &PairWeight::second),
+                      {set[1], term.constraint, weight});
         }
-        add_pair_weight(1);
       }
-      if (is_own_pair) {
-        amended_pair_loads_mw_(set[1], set[0]) = load_mw;
-      } else if (set.size() != 2 && part == 0) {
-        amended_triples_.emplace_back(set, load_mw);
-      }
-    }
-  });
+    });
+  };
+  run_concurrently(part_count, {add_terms, [&] { store_amended_loads(amendments); }});
 }
 
 void DraftTable::compute_levels(const ContingencySet& contingencies, CaseEntry& entry) const {

@@ -123,8 +123,19 @@ class DraftTable {
     std::uint32_t weight = 0;
   };
 
-  /// By amendment and weight, with the explicit entry last: the index into constraints_.
-  std::vector<std::uint32_t> add_constraints(std::span<const Amendment> amendments);
+  struct NewTerm {
+    DraftTerm draft;
+    /// Into constraints_.
+    std::uint32_t constraint = 0;
+    /// One of these is null.
+    const DraftConstraint* list = nullptr;
+    const ShedPlan* plan = nullptr;
+  };
+
+  /// Adds the constraints that the amendments need, empty. The result is in their order.
+  std::vector<NewTerm> add_constraints(std::span<const Amendment> amendments);
+  void add_term(const NewTerm& term);
+  void store_amended_loads(std::span<const Amendment> amendments);
   void insert_balance_members(const ContingencySet& contingencies, RankSet& members) const;
   void compute_levels(const ContingencySet& contingencies, CaseEntry& entry) const;
 

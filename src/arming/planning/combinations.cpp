@@ -96,13 +96,12 @@ class CombinationSearch {
   }
 
   void run(ExcessProof& proof) {
-    if (kept_.plan != nullptr && !is_fully_reviewed(table_.get_singles().size())) {
-      table_.get_relief_lists().set_previous_thresholds(kept_.plan->list_thresholds);
-      amendments_.reserve(kept_.plan->pair_amendments.size() * 5 / 4);
-    }
     const KeptPairs kept_pairs(table_, kept_);
-    const std::vector<ContingencySet> pairs =
-        kept_pairs.list_dependent_pairs(participants_, thread_count_);
+    std::vector<ContingencySet> pairs;
+    run_concurrently(
+        thread_count_,
+        {[&] { pairs = kept_pairs.list_dependent_pairs(participants_, thread_count_); },
+         [&] { prepare_kept_amendments(); }});
     mark_phase_end("pair_filter");
     secure_pairs(pairs, kept_pairs);
     add_pending_amendments();
@@ -125,7 +124,6 @@ class CombinationSearch {
     mark_phase_end("triples");
     if (options_.next_plan != nullptr) {
       options_.next_plan->defers_triples = !has_triples;
-      options_.next_plan->list_thresholds = table_.get_relief_lists().take_thresholds();
     }
     summary_.max_verified_size = has_triples ? 3 : 2;
     if (pair_units_ != nullptr) {
@@ -139,6 +137,13 @@ class CombinationSearch {
  private:
   using ProcessCase =
       std::function<void(CaseVerifier&, const ContingencySet&, VerificationResults&)>;
+
+  void prepare_kept_amendments() {
+    if (kept_.plan != nullptr && !is_fully_reviewed(table_.get_singles().size())) {
+      table_.get_relief_lists().set_previous_thresholds(kept_.plan->list_thresholds);
+      amendments_.reserve(kept_.plan->pair_amendments.size() * 5 / 4);
+    }
+  }
 
   /// The linear programs come last and in order of need, so an overdue table omits the least.
   void secure_pairs(std::span<const ContingencySet> pairs, const KeptPairs& kept) {
@@ -656,8 +661,10 @@ VerificationSummary secure_table(const GridModel& model, DraftTable& table,
   if (options.includes_combinations) {
     summary.max_verified_size = ContingencySet::max_size;
     if (participants.size() > 1) {
-      CombinationSearch(model, table, limits, participants, options, kept, pair_units, summary)
-          .run(proof);
+      const auto search = std::make_shared<CombinationSearch>(model, table, limits, participants,
+                                                              options, kept, pair_units, summary);
+      search->run(proof);
+      summary.working_memory = search;
       summary.is_overdue = options.overdue_token.stop_requested();
       append(summary.insecure_cases, list_miscounted_deficits(table, participants));
       if (const UnitTrips* const trips = table.get_outages().get_unit_trips()) {
@@ -668,7 +675,6 @@ VerificationSummary secure_table(const GridModel& model, DraftTable& table,
     }
   }
   append(summary.insecure_cases, unbalanced_cases);
-  sort_unique(summary.insecure_cases);
   return summary;
 }
 

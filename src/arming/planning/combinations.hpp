@@ -8,7 +8,7 @@
 namespace ras {
 
 struct VerificationSummary {
-  /// The sets that are insecure, in ascending order.
+  /// The sets that are insecure. They are in no order, and can repeat, until the caller sorts them.
   std::vector<ContingencySet> insecure_cases;
   /// How many sets were solved or bounded.
   std::uint64_t case_count = 0;
@@ -16,6 +16,8 @@ struct VerificationSummary {
   std::uint32_t max_verified_size = 1;
   /// Whether insecure_cases can include sets that there was no time to verify or amend.
   bool is_overdue = false;
+  /// Of the search, for the caller to free later.
+  std::shared_ptr<const void> working_memory;
 };
 
 /// Verifies every single, pair and triple, and amends the table within the limits. A term changes

@@ -50,6 +50,8 @@ The [manual](../README.md#documentation) describes the product of today.
 - [A kept plan, and tables on time](kept-plan.md)
 - [Tables as the live controller computes them](live-tables.md)
 - [Tables after a loss](tables-after-a-loss.md)
+- [The steady table at the target size](steady-table.md)
+- [Most pairs need no power flow](pair-filter.md)
 - [The time of a table on large grids](table-time.md)
 - [Late tables fed on themselves](table-repair.md)
 - [A faster AC check, and what the gain buys](ac-speed.md)

@@ -39,7 +39,8 @@ class PairFilterTest : public ArmingTest {
       }
     }
     const auto cap_kw = static_cast<std::uint32_t>(
-        2.5 * std::ranges::max(units, {}, &AvailableUnit::max_output_kw).max_output_kw);
+        0.5 * (1 + draw_below(6)) *
+        std::ranges::max(units, {}, &AvailableUnit::max_output_kw).max_output_kw);
     trips.emplace(units, UnitLimits{cap_kw}, std::vector<std::uint32_t>(settings.gains.size(), 1));
     entries.clear();
     for (ContingencyId id = 0; id < model.contingencies.size(); ++id) {
@@ -64,7 +65,11 @@ class PairFilterTest : public ArmingTest {
                                   .max_deficit_mw = 0.15 * load_mw,
                                   .unit_trips = &*trips,
                                   .max_surplus_mw = 0.05 * load_mw});
-    const std::vector<FeederUse> uses(model.feeders.size(), FeederUse::available);
+    // As in a table, a feeder that exports is never armed.
+    std::vector<FeederUse> uses(model.feeders.size());
+    std::ranges::transform(point.feeder_mw, uses.begin(), [](double feeder_mw) {
+      return feeder_mw > 0 ? FeederUse::available : FeederUse::unavailable;
+    });
     order = make_shed_order(model, *outages, settings, point.feeder_mw, uses, 0);
     CommonSection common{.balance_headroom = UINT32_MAX, .segment_sizes = order.segment_sizes};
     common.contingencies.resize(entries.size());
@@ -95,11 +100,27 @@ class PairFilterTest : public ArmingTest {
     return max_fraction * outages->get_monitored({row}).limit_mw;
   }
 
+  /// The branch that takes the largest part of a random contingency's transfer.
+  std::uint32_t draw_parallel_branch() {
+    const ContingencyId id = draw_below(entries.size());
+    const Outage outage(*outages, {id});
+    const auto compute_share = [&](std::uint32_t row) {
+      return outage.opens_row(row) ? 0
+                                   : std::abs(outages->get_outage_columns()(row, id)) *
+                                         outages->get_monitored({row}).limit_mw;
+    };
+    return outages
+        ->get_monitored({std::ranges::max(std::views::iota(0U, outages->get_monitored_count()), {},
+                                          compute_share)})
+        .branch;
+  }
+
   void draw_draft() {
     draw_entries();
     settings.branch_margin_percent = 1 + draw_below(8);
     std::vector<double> limits_mw(model.branches.size());
-    const std::array branches = {draw_below(limits_mw.size()), draw_below(limits_mw.size())};
+    build_draft({});
+    const std::array branches = {draw_below(limits_mw.size()), draw_parallel_branch()};
     const double factor = 0.9 + 0.01 * draw_below(20);
     std::ranges::for_each(branches, [&](std::uint32_t branch) { limits_mw[branch] = 1; });
     build_draft(limits_mw);
@@ -126,7 +147,7 @@ TEST_F(PairFilterTest, ClearsMostSecurePairsAndNoOther) {
   std::size_t cleared_count = 0;
   std::size_t secure_count = 0;
   std::size_t insecure_count = 0;
-  for (int round = 0; round < 600; ++round) {
+  for (int round = 0; round < 1500; ++round) {
     draw_draft();
     const PairFilter filter(*draft, participants, 1 + round % 2);
     CaseVerifier verifier(*draft, {});

@@ -16,6 +16,7 @@ My first guess, that the leader's kept entries had gone stale, was wrong for the
 
 **Fix.** A difference counts only if the two states differ by more than skew: in the topology, a feeder's load, a unit's output, an element's flow, a zone's sheddable load or the headroom.
 With equal states it counts only if the leader takes no action at all under the same AC limits, as with wrong ratings.
+None of those 87 tables now differs, although the follower's snapshot is now 100 ms older.
 
 | rejected | why |
 | --- | --- |

@@ -32,7 +32,8 @@ std::vector<ShedLoad> group_ranks_by_bus(const DraftTable& table, SingleExposure
   return loads;
 }
 
-/// By row: bounds the effect of any part of the loads. Sets the columns of the buses.
+/// By row: bounds the effect of any part of the loads, all of whose feeders are positive. Sets the
+/// columns of the buses.
 FlowVector bound_partial_effects(const OutageModel& outages, std::span<const ShedLoad> loads,
                                  SingleExposure& single) {
   FlowVector bounds = outages.make_zero_vector();

@@ -3,33 +3,36 @@
 ## Problem
 
 At the target size, release 0.3 took 9 ms of a substation's time and 19 ms of a detector's in each period of 2 s. The goal was a quarter: 2.25 and 4.75 ms. **It is missed.**
-This entry covers everything but the tables, for which see [large-tables.md](large-tables.md). [field-cpu.md](field-cpu.md) has the earlier round.
+This entry covers everything but the tables, for which see [table-deltas.md](table-deltas.md). [field-cpu.md](field-cpu.md) has the earlier round.
 
 ## Counts, and the limit
 
-The figures are from 240 substations and 82 detectors on four cores of a busy virtual machine, with 50 telemetry messages a second for each substation, as at the target size, and small tables.
+The figures are from 240 substations and 82 detectors on four cores of a busy virtual machine, with 50 telemetry messages a second for each substation, skewed as at the target size, and small tables.
 The host has no performance counters, so cache misses were not counted.
 
-| wake-ups in a period | substation | detector |
+| in a period | substation | detector |
 | --- | --- | --- |
-| Datagrams of the station LAN | 48 with even rates, and about 70 with the target's skew | 24 |
-| Replies to time requests | 2.5 | 20 |
-| Leases | | about 14 |
-| Fragments of a table | a few | about 18 |
-| Path probes, the partner's readings, and timers | about 8 | about 20 |
-| All, measured | 52; 80 with the skew | 100 |
-| System calls for each wake-up | 3: wait, receive, send | 2.3 |
-| Processor time | 3.6 ms; 4.9 with the skew | 5.9 ms |
+| Reads of the station LAN | 54 | 14 |
+| Of replies to time requests | 2.5 | 19 |
+| Of a table's fragments | 5 | 13 to 15 |
+| Of leases | | 9 |
+| Of path probes, the partner's readings and the controllers' time requests | 4 | 8 |
+| Timers set | 3 | 7 |
+| Sends | about 1.3 for each read of the station LAN, and 6 more | 13 |
+| Wake-ups of all threads, over all nodes: release 0.3; now | 72; 77 | 73; 88 to 96 |
+| Processor time in ms, three alternated runs: release 0.3 | 3.60, 2.98, 2.96 | 4.09, 3.31, 3.32 |
+| Now | 3.48, 3.30, 3.07 | 3.87, 3.79, 3.32 |
 | In the kernel | 40% | 30% |
 
-The first rows are from the parameters and from traces of one node of each role.
+The first row is the mean of all substations. The next six are from traces of seven or eight nodes of each role. The host's load moved the unchanged feeder processes by as much as the nodes,
+so **with small tables there is no measurable gain over the release.** What the target size gains is in its tables. A substation's further wake-ups are those of its new decoding thread; a detector's were not explained.
 
-The test bed's feeder process shows what a wake-up costs with little code: it waits, reads shared memory and sends one datagram. In the same runs it took 42 to 49% of a substation's time for each wake-up, or 28 us
-in the run with the skew. **At that cost, 80 wake-ups take 2.3 ms, which is the goal before any message has been read and any table received.** A detector's 100 take 2.8 ms, and its signatures 1 ms more.
+For the limit, 240 bare processes each waited, read 600 bytes and sent 400, 38 times a second, on the same four cores. That took 22 us for each wake-up, against a substation's 39 and a detector's 36 just afterwards.
+**So a substation's 77 wake-ups take 1.7 ms with no work at all, three quarters of the goal, and it is within twice that limit.** A detector's 88 take at most 1.9 ms, and its cryptography 17% of its time.
 
 ## What was tried
 
-Each variant ran on a share of the nodes of one cluster, beside the unchanged program, so both had the same host. Two equal halves differ by about 2%. Each figure is one run of 10 s.
+Each variant ran on a share of the nodes of one cluster, beside the unchanged program, so both had the same host. Each figure is one run of 10 s with even rates, and 2% is probably noise.
 
 | change | a substation's time | kept |
 | --- | --- | --- |

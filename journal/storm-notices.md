@@ -8,7 +8,7 @@ The first copy of a burst's sixth loss thus took 1 ms longer on two links of 10 
 ## The evaluation
 
 `storm-notices-benchmark` gives one substation 100 losses in 2 s at rated size, with a change of version after 65, and no signatures or sockets. These are the us for each loss, as means of 20, without holds and with holds of 85 ms.
-The runs were on one core, the last two rows alternately. Each has the worst of two or three runs, which differed by under 11% from the second column on.
+The runs were on one core, the last two rows alternately. Each has the worst of two or three runs, which differed by at most 12% from the second column on.
 
 | losses | 1 to 20 | to 40 | to 60 | to 80 | to 100 |
 | --- | --- | --- | --- | --- | --- |
@@ -16,8 +16,8 @@ The runs were on one core, the last two rows alternately. Each has the worst of 
 | An event is evaluated only when its inputs change, and a table keeps its entries | 8; 6 | 15; 17 | 25; 34 | 194; 124 | 231; 243 |
 | That, with each event's version order kept, and plain openings skipped in the balance | 7; 8 | 12; 15 | 18; 29 | 125; 88 | 138; 160 |
 
-**The work is not constant.** A notice causes one evaluation of each event whose prefix it changes. That walks the open events, at about 0.5 us each, and reads the table's terms only for a new prefix.
-A walk that resumes from the last prefix would save a sixth of a substation's time in a storm. It was not built: it needs the identity of a prefix in every caller of the entry rule.
+**The work is not constant.** A notice causes one evaluation of each event whose prefix it changes. That walks the open events, and reads the table's terms only for a new prefix.
+A walk that resumes from the last prefix would save about a tenth of a substation's time in a storm. It was not built: it needs the identity of a prefix in every caller of the entry rule.
 
 **The first version was wrong.** It took an evaluation that waited for a witnessed excess for complete, so the excess was never opened. Any evaluation that has scheduled a release is now repeated.
 

@@ -72,6 +72,7 @@ The [manual](../README.md#documentation) describes the product of today.
 - [One version for each episode](episodes.md)
 - [Leases, early trips and urgent tables](leases.md)
 - [Wrong answers on a slow host](slow-hosts.md)
+- [Overloads: storms and starved nodes](overloads.md)
 - [Urgent tables within a second](urgent-tables.md)
 - [Rolling storms onto fresh tables](rolling-tables.md)
 - [A stall chose the version](stalled-substations.md)

@@ -88,3 +88,13 @@ These broke a promise in `ras-simulate` on release 0.3, commit 28c30d55. Any new
 | `units` | 41045, 41065, and 32005, in which a detector reported 60.3 MW for a loss of 52.4, 1.1 s after a step of the load |
 
 On commit f56aced7, `focused` 881014 has a trip at 281 ms and 881021 a wrong power, and `broad` 881002 and 881036 exceed a bound.
+
+## Seeds of the overload mix
+
+On commit fe17e138. [Overloads](overloads.md) has the totals.
+
+| seed | violation | diagnosis |
+| --- | --- | --- |
+| 89 | P9: a reclose | All nodes stalled until 390 ms after three losses, so only 37 of 164 MW tripped. A make-up of 82 MW and the frequency loop's 139 MW then opened within 160 ms, at different substations. It is in the known issues. |
+| 128 | P2: one feeder after 126 ms | One detector's relays disputed the power. Its partner's report took 80 ms, and the feeder was commanded 45 ms after that had arrived. Why it waited is not diagnosed. Only controllers were stalled. |
+| 24 | P8: a line of 10 MW was not reported | Its flow had probably been under the pickup less than 250 ms earlier, in a storm of line losses with 504 of 600 feeders open. The run passes with that loss 300 ms later. |

@@ -1,0 +1,52 @@
+# Overloads: storms and starved nodes
+
+## Problem
+
+An overload may cost time, but no answer and no quorum. Testers had broken that with single scripts, and no random scenario had a starved node or more than twelve losses.
+
+## Two instruments
+
+| instrument | finds | cannot find |
+| --- | --- | --- |
+| `ras-simulate --mix overload`: nodes of every role stall and run in turn, computations take up to 200 times as long, and storms have up to 100 losses | Wrong answers at the edges of timeouts | A load that feeds itself, since messages cost no time there |
+| `benchmarks/overload_recovery.py`, on real processes | Such loads | Whether the scheme or the one host is the limit |
+
+The audit had to evaluate each prefix of a storm once, and no longer for each later loss, before it could judge 100 losses.
+
+## Random scenarios
+
+Seeds 1 to 200, on commit cfe6e0c0 with paced statements: 2,619 episodes, 12,289 events and 52,429 openings. No breaker opened twice, no acknowledged item was lost, no versions were mixed and no status was false.
+Four seeds had a violation. Seed 110 was [a bug of the frequency loop](bugs/limits/loop-repeats-a-late-entry.md), and the [leads](leads.md#seeds-of-the-overload-mix) have the others.
+With nothing excused, 173 episodes were insecure: 161 overloaded, mostly in storms, and 14 under the first stage.
+
+SECOND_SWEEP
+
+## Real processes at rated size
+
+One host with 32 cores and nothing else, seeds 1 to 3. The scheme is back once its tables are regular and no field node is degraded. The benchmark stops counting at 10 s.
+
+| overload | seconds until it was back | a loss 10 s after the end | violations other than lateness |
+| --- | --- | --- | --- |
+| Controllers starved for 20 s | 1.8, 1.8, 1.8 | On a live table | None |
+| The same, with the leader killed | 1.8, 1.1, 1.1 | On a live table | None |
+| 100 line losses in 2 s | **over 10**, 9.0, 8.4 | Once on the local default | **Two trips missing from the history, in two runs** |
+| The same, with the leader killed | 9.8, **over 10**, 9.8 | Once on the local default | **One and two trips missing, in two runs** |
+
+Each starvation had no table for 18 s. Of the storms, one had nine late trips, and two lacked the overload alarm of their last loss in time.
+
+**The storm's time is the host's.** No controller's cycle took over 0.5 s, and the controllers used under a tenth of the processor. But 1,638 field nodes and the emulator share the host,
+and each node checks each loss. They kept all cores busy for about 8 s: in one run the substations took 105 s of CPU, the detectors 78 s and the emulator 55 s. That is 90 ms for a substation, which a host of its own would not notice.
+The emulator also carries consensus, so no table was committed until its queues had drained. The first was pushed 1.3 to 1.9 s after the election.
+
+**The missing trips are probably the test bed's.** Each belonged to a loss 0.44 s into the storm, when the simulated breakers' processes lose the processor. One that is preempted between reading a position and sending it
+later sends `closed`, and then obeys the waiting command as of its arrival. The substation has by then seen a closed breaker over 1 s after the command's life, so it rightly takes the opening for an uncommanded one.
+Delaying one `sendmmsg` of those processes by 3 s with `strace` gives the same violation on a small grid, and 0.9 s does not. That shows the mechanism, and not that these runs had it.
+
+## What was tried
+
+| change | result |
+| --- | --- |
+| [Fewer roster polls](bugs/limits/roster-polls-sustain-congestion.md) | Kept. They had sustained a congestion for minutes. |
+| [Fewer time requests](bugs/limits/expired-notices-flood-time-requests.md) | Kept. |
+| At least 250 ms between a substation's statements, commit fe17e138 | Taken back. Its gain was never measured, and the controllers were not the limit. It also moved `broad` seed 44 onto the known excess of a storm across two tables. |
+| A simulated breaker ignores a command if it has sent `closed` after that command's life | Not kept. The process cannot tell a stall before its sending from one after it, so breakers would fail that had not. |

@@ -1,5 +1,6 @@
 // A supply that carried more than its table assumes, whose two reports have different witnesses.
 
+#include "field/deferred_notices.hpp"
 #include "tests/field/substation_fixture.hpp"
 
 namespace ras {
@@ -55,6 +56,13 @@ TEST_F(WitnessedExcess, OpensWithinTheDeadlineIfNoReportOutranksIt) {
   EXPECT_THAT(take_commands(), ElementsAre("0 table 6 0-1", "1 table 6 0-1"));
   advance_to(now + 75ms);
   EXPECT_THAT(take_commands(), ElementsAre("2 table 6 0-1"));
+}
+
+TEST_F(WitnessedExcess, SecondReportThatRaisesTheEntryIsNotDeferred) {
+  deliver(detector_a, EventNotice{make_report(20'000, 20ms)});
+  DeferralState deferral;
+  EXPECT_TRUE(deferral.try_add(*node, {make_report(20'500, 21ms)}, now));
+  EXPECT_FALSE(deferral.try_add(*node, {make_report(30'000, 21ms)}, now));
 }
 
 }  // namespace

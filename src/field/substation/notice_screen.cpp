@@ -1,5 +1,7 @@
 #include "field/substation/notice_screen.hpp"
 
+#include <utility>
+
 #include "scheme/protocol/timing.hpp"
 #include "scheme/table/entry.hpp"
 #include "scheme/table/unit_rule.hpp"
@@ -25,6 +27,29 @@ bool NoticeScreen::add_losses(std::span<const EventRecord> reports, const Cached
     return losses_.size() <= ContingencySet::max_size && !report.id.is_test &&
            report.table == table.id && is_within_life(table.id, report.detected_at) &&
            report.id.contingency < table.content->common.contingencies.size();
+  });
+}
+
+std::optional<EntryExtent> NoticeScreen::evaluate_plain_losses(const CommonSection& common) {
+  const EntryExtent extent = balance_.evaluate_events(common, losses_);
+  return extent.relieved_count == losses_.size() &&
+                 balance_.compute_balance(common) == PrefixBalance{}
+             ? std::optional(extent)
+             : std::nullopt;
+}
+
+bool NoticeScreen::has_deviating_report(std::span<const EventRecord> reports,
+                                        const CommonSection& common) {
+  return std::ranges::any_of(reports, [&](const EventRecord& report) {
+    EventRecord& loss = *std::ranges::find_if(
+        losses_, [&](const auto& other) { return is_same_loss(other, report); });
+    if (loss == report) {
+      return false;
+    }
+    const EventRecord first_report = std::exchange(loss, report);
+    const bool is_plain = evaluate_plain_losses(common).has_value();
+    loss = first_report;
+    return !is_plain;
   });
 }
 
@@ -57,13 +82,15 @@ bool NoticeScreen::may_open_breaker(std::span<const EventRecord> unverified) {
   }
   std::ranges::sort(losses_, {}, &EventRecord::detected_at);
   const CommonSection& common = table->content->common;
-  const EntryExtent extent = balance_.evaluate_events(common, losses_);
-  if (extent.relieved_count < losses_.size() ||
-      balance_.compute_balance(common) != PrefixBalance{} ||
-      (!common.units.empty() && may_depend_on_units(*table, extent))) {
+  if (has_deviating_report(unverified, common)) {
     return true;
   }
-  select_feeders(common, table->content->zones.front(), balance_.get_members(), extent, selection_);
+  const std::optional<EntryExtent> extent = evaluate_plain_losses(common);
+  if (!extent || (!common.units.empty() && may_depend_on_units(*table, *extent))) {
+    return true;
+  }
+  select_feeders(common, table->content->zones.front(), balance_.get_members(), *extent,
+                 selection_);
   const BreakerBank& breakers = context_.breakers;
   return std::ranges::any_of(breakers.get_feeders(), [&](FeederId feeder) {
     const auto& last_trip = breakers.get_last_trip(feeder);

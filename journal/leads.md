@@ -91,10 +91,11 @@ On commit f56aced7, `focused` 881014 has a trip at 281 ms and 881021 a wrong pow
 
 ## Seeds of the overload mix
 
-On commit fe17e138. [Overloads](overloads.md) has the totals.
+Seeds 24 and 89 are of commit cfe6e0c0 with fe17e138 applied, and the others of 2a114e49 with the three commits before 68887f9f. [Overloads](overloads.md) has the totals.
 
 | seed | violation | diagnosis |
 | --- | --- | --- |
 | 89 | P9: a reclose | All nodes stalled until 390 ms after three losses, so only 37 of 164 MW tripped. A make-up of 82 MW and the frequency loop's 139 MW then opened within 160 ms, at different substations. It is in the known issues. |
-| 128 | P2: one feeder after 126 ms | One detector's relays disputed the power. Its partner's report took 80 ms, and the feeder was commanded 45 ms after that had arrived. Why it waited is not diagnosed. Only controllers were stalled. |
 | 24 | P8: a line of 10 MW was not reported | Its flow had probably been under the pickup less than 250 ms earlier, in a storm of line losses with 504 of 600 feeders open. The run passes with that loss 300 ms later. |
+| 250 | P5: 453 MW for an entry of 424 | The known excess of a storm that moves to a new table. No node had a fault. |
+| 349 | P1: no `mixed_versions` alarm | All substations were paused for 186 ms across a change of table. Three commands named the new version, and the rest and the history the old one. Every opened feeder is in the history's entry. Probably they were early trips, whose records take the version that wins, and the audit does not allow for one that late. |

@@ -16,10 +16,10 @@ The audit had to evaluate each prefix of a storm once, and no longer for each la
 ## Random scenarios
 
 Seeds 1 to 200, on commit cfe6e0c0 with paced statements: 2,619 episodes, 12,289 events and 52,429 openings. No breaker opened twice, no acknowledged item was lost, no versions were mixed and no status was false.
-Four seeds had a violation. Seed 110 was [a bug of the frequency loop](bugs/limits/loop-repeats-a-late-entry.md), and the [leads](leads.md#seeds-of-the-overload-mix) have the others.
+Four seeds had a violation. Seed 110 was [a bug of the frequency loop](bugs/limits/loop-repeats-a-late-entry.md), and seed 128 [one of deferred notices](bugs/limits/second-report-is-deferred.md). The [leads](leads.md#seeds-of-the-overload-mix) have the others.
 With nothing excused, 173 episodes were insecure: 161 overloaded, mostly in storms, and 14 under the first stage.
 
-SECOND_SWEEP
+Seeds 201 to 400, after the first of those fixes, had two seeds with a violation, and 170 of 2,691 episodes were insecure.
 
 ## Real processes at rated size
 

@@ -72,3 +72,14 @@ Only fewer repeats would halve that, and they are what outlasts packet loss.
 
 Each of a line's four detectors signs its own report, so the emulator took a dozen copies for each node as first ones. On a core that was behind, they delayed the next event of a burst by up to 82 ms.
 Reports of one event with the same table and hold now count as one.
+
+## Seeds that fail
+
+The last two are from 24 new seeds of each of the mixes `units` and `focused`. Both fail alike with every cache off, and pass on release 0.3, whose random stream differs.
+
+| mix and seed | violation | diagnosis |
+| --- | --- | --- |
+| `units` 880010 | 43.2 MW of units for an entry of 45.8 MW; release 0.3 too | The right unit tripped. The audit takes its output as it opens, 50 ms after the command, when the same event's feeders had shed 46 MW and lowered it. The promise counts its output at the snapshot. The audit is unchanged. |
+| `units` 880008, `focused` 880002 | Not recorded | They failed on a build that was lost, and pass on commit 2761c9e6 and on a later one. |
+| `units` 880113 | Five events shed 232 MW for an entry of 198 MW | Not diagnosed. It is within the known excess of storms. |
+| `units` 880115 | The last of six lines within 133 ms trips a unit of 21.5 MW outside its entry | Not diagnosed. It resembles the known issue of four or more events in flight. |

@@ -6,13 +6,16 @@
 namespace ras {
 
 std::uint32_t RepairWindow::start_request(std::uint32_t missing_count) {
-  const bool has_timed_out = requested_count_ > 0 && received_count_ == 0;
-  if (!std::exchange(is_probing_, has_timed_out)) {
-    if (has_timed_out) {
-      plane_ ^= find_answer_plane() ? 1U : 0U;
+  if (find_answer_plane() && !std::exchange(is_plane_proved_, !has_timed_out()) &&
+      has_timed_out()) {
+    plane_ = plane_ == 0 ? 1 : 0;
+  }
+  if (!std::exchange(is_probing_, has_timed_out())) {
+    if (has_timed_out()) {
       size_ /= 2;
     } else {
-      size_ = is_answer_short() ? received_count_ : std::max(size_, 4 * requested_count_);
+      // Random losses of under half must not shrink it.
+      size_ = is_answer_short() ? 2 * received_count_ : std::max(size_, 4 * requested_count_);
     }
     size_ = std::clamp(size_, min_size, max_window_size);
   }

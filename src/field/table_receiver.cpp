@@ -78,7 +78,9 @@ TableReceiver::Assembly* TableReceiver::find_or_add_assembly(const TableId& tabl
   if (assemblies_.size() == max_assembly_count && !assemblies_.contains(table)) {
     assemblies_.erase(assemblies_.begin());
   }
-  const RepairWindow window(self_.index % plane_count);
+  // With multicast, a whole push serves a large number of nodes, so repairs can afford both planes.
+  const RepairWindow window(
+      has_multicast_ ? std::nullopt : std::optional<std::uint8_t>(self_.index % plane_count));
   return &assemblies_
               .try_emplace(table,
                            Assembly{.window = window, .request_at = request_at, .zone = zone_})
@@ -400,11 +402,16 @@ NodeId TableReceiver::select_source() {
 }
 
 NodeId TableReceiver::select_large_source(Assembly& assembly) const {
+  // Otherwise a short answer shows losses, and another role's form would discard the progress.
+  const bool may_be_incomplete =
+      assembly.source_index.value_or(0) % 2 == 1 &&
+      !lacks_whole_section(assembly, assembly.get_needed_section(assembly.get_needed_count() - 1));
   if (!assembly.source_index) {
     // A controller's form of a whole section is a third of a detector's.
     assembly.source_index =
         source_index_ - (lacks_whole_section(assembly, 0) ? source_index_ % 2 : 0);
-  } else if (assembly.window.is_answer_short()) {
+  } else if (assembly.window.is_source_silent() ||
+             (assembly.window.is_answer_short() && may_be_incomplete)) {
     ++*assembly.source_index;
   }
   return get_source(*assembly.source_index);

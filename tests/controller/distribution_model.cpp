@@ -123,8 +123,11 @@ void DistributionModel::commit_table(Version version) {
     for (NodeHealth& node : *role) {
       node.is_silent = now_ - node.heard_at[0] > 2200ms;
       if (node.node.role == Role::detector && !node.is_silent) {
-        topology_.forwarders[0].push_back(node.node.index);
-        topology_.forwarders[1].push_back(node.node.index);
+        for (std::size_t plane = 0; plane < plane_count; ++plane) {
+          if (has_plane(settings_.working_planes, plane)) {
+            topology_.forwarders.at(plane).push_back(node.node.index);
+          }
+        }
       }
     }
   }
@@ -173,7 +176,8 @@ void DistributionModel::send_datagram(NodeId sender, NodeId recipient, Planes pl
                                       const std::function<void()>& deliver) {
   std::optional<TimePoint> arrival;
   for (std::size_t plane = 0; plane < plane_count; ++plane) {
-    if (!has_plane(planes, plane) || is_cut_off(sender) != is_cut_off(recipient) ||
+    if (!has_plane(planes, plane) || !has_plane(settings_.working_planes, plane) ||
+        is_cut_off(sender) != is_cut_off(recipient) ||
         std::bernoulli_distribution(settings_.loss_fraction)(random_)) {
       continue;
     }

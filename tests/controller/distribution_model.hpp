@@ -25,6 +25,7 @@ class DistributionModel {
     Duration queue_time = 400ms;
     double loss_fraction = 0.01;
     std::uint32_t seed = 1;
+    Planes working_planes = Planes::both;
   };
 
   struct Counts {

@@ -58,6 +58,17 @@ TEST(MassRepair, FewNodesCatchUpWithinAPeriod) {
   EXPECT_TRUE(model.run_until_current(timing::table_period));
 }
 
+TEST(MassRepair, FailedPlaneAddsUnderASecondToACatchUp) {
+  for (const Planes planes : {Planes::a, Planes::b}) {
+    DistributionModel model({.capacity_factor = 100, .working_planes = planes});
+    model.run_for(4s);
+    model.set_partition(0.01);
+    model.run_for(8s);
+    model.set_partition(0);
+    EXPECT_TRUE(model.run_until_current(timing::table_period + 1s));
+  }
+}
+
 TEST(MassRepair, HealedZoneCostsTheOthersNoTable) {
   DistributionModel model({.scale_divisor = test_scale_divisor, .capacity_factor = 3});
   model.run_for(12s);

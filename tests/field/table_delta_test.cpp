@@ -201,6 +201,31 @@ TEST_P(TableDeltaTest, EmptyNodeFetchesWithinAPeriodFromADetectorThatGotOnlyDelt
   EXPECT_TRUE(node.holds_version(3));
 }
 
+TEST_P(TableDeltaTest, LossyAnswersKeepTheSourceAndBothPlanes) {
+  node.receive_push(make_delta_image(3), now);
+  std::size_t sent_count = 0;
+  for (const TimePoint end = now + 2s; now < end && !node.holds_version(3); now += 170ms) {
+    std::vector<OutgoingMessage> requests;
+    node.receiver.handle_timer(now, requests);
+    std::vector<OutgoingMessage> messages;
+    for (const OutgoingMessage& outgoing : requests) {
+      const auto& request = std::get<TableRequest>(outgoing.message);
+      if (!request.sections.empty()) {
+        ASSERT_EQ(outgoing.destination.node.role, Role::controller);
+        controller.answer_request({Role::detector, 0}, request, now, messages);
+      }
+    }
+    for (const OutgoingMessage& outgoing : messages) {
+      ASSERT_EQ(outgoing.planes, Planes::both);
+      if (++sent_count % 3 != 0 || &outgoing == &messages.front()) {
+        node.receive_fragment(std::get<TableFragment>(outgoing.message), now);
+      }
+    }
+    node.decode_tables(now);
+  }
+  EXPECT_TRUE(node.holds_version(3));
+}
+
 TEST_P(TableDeltaTest, BaseThatNoSourceHasIsGivenUp) {
   node.receiver.request_table(make_image(1).id, now);
   node.receive_push(make_delta_image(2), now);

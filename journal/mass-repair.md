@@ -22,7 +22,7 @@ It showed four causes, none of which needs a fault:
 
 ## Options
 
-These are the seconds until every node is current after a cold start, with the steps added in this order. A dash is over 60 s. The first row and the last two are of the final model, whose five controllers are one.
+These are the seconds until every node is current after a cold start, with the steps added in this order. A dash is over 60 s. The second to fourth rows are of an earlier model, with five small controllers in place of one.
 
 | step | capacity 1.5, queue 2 s | 2, 0.4 s | 2, 2 s | 3, 0.4 s | 5, 0.4 s | a link for each node: 12, 0.2 s |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -33,17 +33,18 @@ These are the seconds until every node is current after a cold start, with the s
 | Each table has its own source; repairs under way go first | - | - | 6.3 | 12.5 | 5.8 | 15.0 |
 | **Detectors serve incomplete tables** | 12.5 | 7.0 | 5.8 | 4.8 | 3.6 | 4.7 |
 | **Each copy on one plane**, the worst of three seeds | 3.6 | 5.5 | 2.9 | 3.7 | 2.5 | 3.7 |
+| [A source is kept through losses](bugs/limits/repair-leaves-a-working-source.md), likewise | 3.6 | 5.8 | 2.9 | 4.0 | 2.5 | 3.7 |
 
 **Wrong guess:** that congestion control was the cure. Alone it made things worse, since a controller's whole answer had at least finished one node. The shortage was sources: each detector holds a random part of a lossy push, and together they hold all of it.
 With that, the priority for repairs under way gained nothing (7.0 s against 6.9), and was removed. The larger budget still counts: with 300 a second, 40% of the nodes never caught up at capacity 2.
 
 | after a partition of 15 s, seconds until all are current | 5% of the nodes: before; now | 40%: before; now |
 | --- | --- | --- |
-| Capacity 100 | 3.1; 3.2 to 4.2 | 3.2; 6.0 to 6.6 |
-| 5 | over 60; 3.1 to 4.2 | not reached; 7.2 to 8.4 |
-| 1.5, queue 0.4 s | not reached; 3.9 to 5.1 | not reached; 12 to 17 |
+| Capacity 100 | 3.1; 3.2 to 3.7 | 3.2; 5.4 to 8.5 |
+| 5 | over 60; 3.6 to 3.8 | not reached; 8.4 to 9.1 |
+| 1.5, queue 0.4 s | not reached; 4.3 to 6.5 | not reached; 11 to 14.5 |
 
-So **with ample capacity a mass repair is slower than it was,** because a whole push is now rare without multicast. One site alone catches up within the period. The last nodes are detectors: a peer that has received only
+So **with ample capacity a mass repair is slower than it was,** because a whole push is now rare without multicast. One detector and two substations alone catch up in 1.3 to 1.8 s, or up to 2.6 s with a plane down. The last nodes are detectors: a peer that has received only
 deltas can give them only the decompressed sections, which are four times as many fragments.
 
 | not built | why |
@@ -64,7 +65,13 @@ Detectors sent 1.7 million datagrams on each plane in a period, about what the p
 - **The emulator sends a repeated payload once between two hosts.** It had sent about 400 Mbit/s of identical fragments from each, and the losses on that path are in no counter. This changes the test bed, not the product.
 - Making or serving a request scanned the whole table. That was 11% of the field nodes' time on one host.
 
+The next run, on 48 machines and so with more capacity too, armed half, 90% and all of the nodes in 0.9, 1.9 and 4.0 s. No trip used the local default, through a power cut and a zone's partition.
+A substation received 223 kbit/s on each plane, not 545, and a detector sent 1,380, not 5,040. [That entry](target-size-on-many-hosts.md) has the rest. The four changes were not measured apart there.
+
 ## What is left
 
 The leader never pushes fewer tables. In the model, nodes fall behind at capacity 1, and at 0.8 a tenth or more never become current, although one table in two periods would fit.
 Skipping a table needs a rule that nodes with a one-way fault cannot trigger for all the others.
+
+One plane also tolerates less loss. With 30% on every path, the model's nodes needed 18 s or more to be current together, and with 50% they never were. The leader could return to both planes when nodes lag, but cannot tell that loss from the congestion
+that two planes would worsen.

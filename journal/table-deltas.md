@@ -39,9 +39,17 @@ A delta is not made if it has over 1,024 leaves. Its proofs would leave no room 
 
 ## What stands in the way
 
-PUSHMETER
+| a steady table on one plane: datagrams; KB; ms to assemble and to decode | edits of bytes | with merges |
+| --- | --- | --- |
+| A, a substation of the largest zone | 66; 72; 0.9 and 2.5 | 49; 54; 0.3 and 1.9 |
+| A, a detector | 138; 149; 1.5 and 5.1 | 114; 122; 0.8 and 3.7 |
+| B, a substation of the largest zone | 31; 34; 0.4 and 1.3 | 24; 26; 0.3 and 1.0 |
+| B, a detector | 128; 130; 1.7 and 5.5 | 111; 110; 0.7 and 3.9 |
 
-**The goal of 155 kbit/s is missed, because the tables really change.** In a quiet period of A, 15% of the 30,000 storm terms get another weight, most of them by more than two steps, 8% are new and 6% go. That is three quarters of the common section's
+The second column's build also has a faster encoder for hashed bytes and another planner, and the busy host's load differed, so the times show no gain of the merges. A substation's tables are 214 kbit/s on A, and 102 on B.
+On 16 machines, with losses and before the merges, substations received 372 and 204 kbit/s in all, against 713 and 335 without deltas.
+
+**The goal of 155 kbit/s is missed on A, because the tables really change.** In a quiet period of A, 15% of the 30,000 storm terms get another weight, most of them by more than two steps, 8% are new and 6% go. That is three quarters of the common section's
 delta. In the largest zone, a quarter of the constraints have an ID that the previous table lacked, and nearly all the others have other terms and feeders. After a loss two thirds of the terms change, and the whole table is often pushed.
 
 Keeping a term's old, higher weight for longer would remove many of these changes, but withholds relief earlier in a storm, so it was not tried. The rest needs a planner that changes fewer entries.

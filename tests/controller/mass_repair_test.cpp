@@ -40,6 +40,17 @@ TEST(MassRepair, NodesKeepUpOnLinksThatCannotCarryEveryTable) {
   EXPECT_KNOWN_BUG(model.run_until_current(3 * timing::table_life).has_value());
 }
 
+TEST(MassRepair, PushOnOnePlaneToleratesHeavyLoss) {
+  DistributionModel model({.capacity_factor = 100, .loss_fraction = 0.3});
+  model.run_for(timing::table_life);
+  double min_share = 1;
+  for (int count = 0; count < 10; ++count) {
+    model.run_for(500ms);
+    min_share = std::min(min_share, model.get_current_share());
+  }
+  EXPECT_KNOWN_BUG(min_share == 1);
+}
+
 // Queued answers must not be requested again.
 TEST(MassRepair, LongQueueCausesFewCopies) {
   DistributionModel model(

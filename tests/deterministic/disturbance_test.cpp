@@ -101,6 +101,19 @@ TEST(Disturbance, RecloseKeepsTheShedForTheSuppliesThatAreStillLost) {
   EXPECT_EQ(measure_repeated_shed_mw(0), 0);
 }
 
+TEST(Disturbance, RecloseKeepsTheLimitIfSeveralImportsReturnTogether) {
+  const SimulatedRun run = simulate_scenario(parse_scenario(R"(
+duration_s = 14
+grid = {substations = 20, zones = 2, feeders = 100, contingencies = 10}
+system = {controllers = 1, telemetry_per_s = 1000}
+step = [
+  {at_s = 2.3, action = "trip", contingencies = [0, 1, 2, 3]},
+  {at_s = 10.3, action = "return_supply", contingencies = [0, 1, 2, 3]},
+])"));
+  EXPECT_THAT(run.findings.physical_outcome.max_frequency_hz,
+              testing::Optional(testing::AllOf(testing::Gt(50.5), testing::Le(51.5))));
+}
+
 TEST(Disturbance, RecloseOnASlowMeterKeepsTheShedForTheSuppliesThatAreStillLost) {
   EXPECT_KNOWN_BUG(measure_repeated_shed_mw(500) == 0);
 }

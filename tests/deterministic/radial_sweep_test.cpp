@@ -212,6 +212,17 @@ TEST_P(RadialSweepOfControls, ImportThatRunsDownBehindItsOpenLineAddsNothing) {
             1.05 * measure_shed_mw({make_trip(0, line), make_trip(0.05, import)}, GetParam()));
 }
 
+TEST_P(RadialSweepOfControls, ImportAfterTheLineOfABalancedAreaHasReclosed) {
+  const GridModel original = model_;
+  for (const double load_mw : {230, 270}) {
+    model_ = original;
+    add_area(load_mw, 30);
+    EXPECT_GE(
+        measure_shed_mw({make_trip(0, line), make_return(0.6), make_trip(1.2, import)}, GetParam()),
+        0.85 * measure_shed_mw({make_trip(1.2, import)}, GetParam()));
+  }
+}
+
 TEST_F(RadialSweep, LineWhoseFlowHasReversedAddsNothingOnTheLocalDefault) {
   add_area(100);
   EXPECT_EQ(measure_shed_mw({make_trip(0, import), make_trip(1.2, line)}, Control::local_default),

@@ -318,6 +318,12 @@ std::optional<bool> LossDetector::find_has_power(ContingencyId contingency, Dura
              : false;
 }
 
+bool LossDetector::shows_power(ContingencyId contingency, Duration now) const {
+  const auto element = elements_.find(contingency);
+  return element != elements_.end() &&
+         element->second.voter.get_view(now).has_power.value_or(false);
+}
+
 std::optional<double> LossDetector::find_past_power_mw(ContingencyId contingency, Duration time,
                                                        Duration now) const {
   const auto element = elements_.find(contingency);

@@ -55,6 +55,8 @@ class LossDetector {
   /// Whether the element is in service and carries power; nullopt if the site does not watch it, or
   /// its relays do not show that.
   std::optional<bool> find_has_power(ContingencyId contingency, Duration now) const;
+  /// Whether its relays show power now, even if it does not count as in service again yet.
+  bool shows_power(ContingencyId contingency, Duration now) const;
   /// See RelayVoter::find_past_power_mw.
   std::optional<double> find_past_power_mw(ContingencyId contingency, Duration time,
                                            Duration now) const;

@@ -192,8 +192,13 @@ double LostSupplyFinder::compute_missing_share(const Separation& separation,
   // What a steady supply has brought to the main island is the line's flow, whatever load is behind
   // that. The line's value can lack a recent return, and no report has the last part of a run-down.
   const double power_kw = std::abs(static_cast<double>(report_.power_kw.value_or(0)));
+  // Once the line has reclosed, the main island supplies that load too.
+  const bool has_reclosed =
+      separation.line->detected_at < now_.time - DetectorParameters::max_analogue_lag &&
+      losses_.shows_power(separation.line->id.contingency, now_.monotonic);
   const bool is_steady =
-      (counted_kw > 0 || separation.is_feeding_area) && !was_running_down(separation) &&
+      !has_reclosed && (counted_kw > 0 || separation.is_feeding_area) &&
+      !was_running_down(separation) &&
       (2 * separation.flow_kw >= power_kw || !has_returned_since(id, separation.measured_at));
   const double lost_kw = std::max(separation.flow_kw, is_steady ? 0 : std::max(1.0, power_kw));
   if (lost_kw <= (is_steady ? max_flow_ratio : 1 + max_meter_error) * counted_kw) {

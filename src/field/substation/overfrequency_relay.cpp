@@ -25,8 +25,10 @@ constexpr double gain_per_hz_s = 1;
 /// A larger excess comes from a supply's return, whose rise leaves under a second on a slow meter.
 constexpr double steep_excess_hz = 0.5;
 constexpr double steep_gain_per_hz_s = 4;
-/// No single scan closes more of the shed than this, so the next one can show the effect.
-constexpr double max_step = 0.5;
+/// That gain closes the whole shed in one scan, so the surplus must be this share of the losses.
+constexpr double min_returned_share = 0.9;
+/// A meter's filter hides a part of the first slope.
+constexpr double slope_margin = 1.3;
 constexpr double min_slope_hz_per_s = 0.01;
 /// Above this there is no time to rule out a swing.
 constexpr double urgent_pu = 1.02;
@@ -49,13 +51,10 @@ OverfrequencyRelay::OverfrequencyRelay(const BreakerBank& breakers, const Defaul
       substation_(substation),
       integrals_(breakers.get_feeders().size()) {}
 
-double OverfrequencyRelay::compute_excess_hz(const Measurement& earlier,
-                                             const Measurement& latest) const {
-  const double slope_hz_per_s =
-      (latest.frequency_hz - earlier.frequency_hz) / to_seconds(latest.time - earlier.time);
-  return slope_hz_per_s < min_slope_hz_per_s
+double OverfrequencyRelay::compute_excess_hz(const Measurement& latest) const {
+  return latest.slope_hz_per_s < min_slope_hz_per_s
              ? 0
-             : latest.frequency_hz + slope_hz_per_s * settings_.reclose_lead_ms / 1000 -
+             : latest.frequency_hz + latest.slope_hz_per_s * settings_.reclose_lead_ms / 1000 -
                    threshold_pu * settings_.nominal_millihertz / 1000;
 }
 
@@ -72,8 +71,8 @@ bool OverfrequencyRelay::can_be_swing(const Measurement& latest) const {
          high_count > 1;
 }
 
-double OverfrequencyRelay::compute_largest_share(std::span<const EventRecord> events,
-                                                 TimePoint now) const {
+bool OverfrequencyRelay::can_all_have_returned(std::span<const EventRecord> events,
+                                               TimePoint now) const {
   std::map<ContingencyId, double> losses_kw;
   double total_kw = 0;
   double largest_kw = 0;
@@ -87,7 +86,10 @@ double OverfrequencyRelay::compute_largest_share(std::span<const EventRecord> ev
       largest_kw = std::max(largest_kw, losses_kw[id] += loss_kw);
     }
   }
-  return total_kw > 0 ? largest_kw / total_kw : 1;
+  const double surplus_kw =
+      std::max(largest_kw,
+               slope_margin * measurements_.back().slope_hz_per_s * settings_.inertia_kw_s_per_hz);
+  return surplus_kw >= min_returned_share * total_kw;
 }
 
 bool OverfrequencyRelay::add_measurement(Measurement latest) {
@@ -95,7 +97,9 @@ bool OverfrequencyRelay::add_measurement(Measurement latest) {
   if (latest.frequency_hz <= earlier.frequency_hz) {
     rising_since_ = latest.time;
   }
-  latest.excess_hz = compute_excess_hz(earlier, latest);
+  latest.slope_hz_per_s =
+      (latest.frequency_hz - earlier.frequency_hz) / to_seconds(latest.time - earlier.time);
+  latest.excess_hz = compute_excess_hz(latest);
   const double frequency_pu = 1000 * latest.frequency_hz / settings_.nominal_millihertz;
   // A wrong sample, or a transducer that sticks at a wrong value, gives only one rising interval.
   const bool has_picked_up = latest.excess_hz > 0 && earlier.excess_hz > 0 &&
@@ -130,20 +134,17 @@ std::vector<FeederId> OverfrequencyRelay::select_feeders(const PointSample& freq
   }
   const bool has_picked_up = add_measurement({measured_at, frequency.value});
   const double excess_hz = measurements_.back().excess_hz;
+  const bool is_steep = excess_hz > steep_excess_hz && can_all_have_returned(events, now);
   const double rate_per_s = min_rate_per_s + gain_per_hz_s * excess_hz +
-                            steep_gain_per_hz_s * std::max(0.0, excess_hz - steep_excess_hz);
-  const Duration step_time = std::min(interval, SubstationParameters::max_measurement_gap);
-  // The shed for the supplies that are still lost is no surplus.
-  const double step = has_picked_up ? std::min(max_step, rate_per_s * to_seconds(step_time)) *
-                                          compute_largest_share(events, now)
-                                    : 0;
+                            (is_steep ? steep_gain_per_hz_s * (excess_hz - steep_excess_hz) : 0);
   std::vector<FeederId> feeders;
   for (std::size_t index = 0; index < integrals_.size(); ++index) {
     const FeederId feeder = breakers_.get_feeders()[index];
     if (!is_reclosable(feeder, now)) {
       integrals_[index] = 0;
     } else if (has_picked_up) {
-      integrals_[index] += step;
+      integrals_[index] +=
+          rate_per_s * to_seconds(std::min(interval, SubstationParameters::max_measurement_gap));
       if (integrals_[index] > get_closing_integral(feeder)) {
         feeders.push_back(feeder);
         alarm_ends_at_ = measured_at + SubstationParameters::overfrequency_alarm_duration;

@@ -36,15 +36,16 @@ class OverfrequencyRelay {
   struct Measurement {
     Duration time{};
     double frequency_hz = 0;
+    double slope_hz_per_s = 0;
     double excess_hz = 0;
   };
 
   /// Adds the measurement, and returns whether it shows a lasting rise towards the limit.
   bool add_measurement(Measurement latest);
-  double compute_excess_hz(const Measurement& earlier, const Measurement& latest) const;
+  double compute_excess_hz(const Measurement& latest) const;
   bool can_be_swing(const Measurement& latest) const;
-  /// The largest supply's share of the losses whose shed can be reclosed; 1 if none is known.
-  double compute_largest_share(std::span<const EventRecord> events, TimePoint now) const;
+  /// Whether one supply, or the surplus that the slope shows, accounts for the recent losses.
+  bool can_all_have_returned(std::span<const EventRecord> events, TimePoint now) const;
   bool is_reclosable(FeederId feeder, TimePoint now) const;
 
   const BreakerBank& breakers_;

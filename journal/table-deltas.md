@@ -55,4 +55,4 @@ delta. In the largest zone, a quarter of the constraints have an ID that the pre
 Keeping a term's old, higher weight for longer would remove many of these changes, but withholds relief earlier in a storm, so it was not tried. The rest needs a planner that changes fewer entries.
 A quarter of each datagram is its manifest, signature and proof, which let any node relay it.
 
-Decoding is no longer the main cost. In a profile of A on 16 machines, applying deltas was 3% of a substation's time, and no item of the decoder was larger.
+A substation's profile is flat. On 16 machines with A, before the merges, applying deltas was 3% of its 7.5 ms in a period. Hashing the result and the page faults of its new memory were not separated from the rest.

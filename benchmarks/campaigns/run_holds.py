@@ -72,7 +72,8 @@ def make_scenario(arguments: argparse.Namespace, seed: int) -> Table:
         if arguments.settings:
             steps.append(make_step(end_s + 3, "set_settings", protected_feeders=[cycle]))
         start_s += arguments.cycle_s
-    return {"seed": seed, "duration_s": math.ceil(start_s), "step": steps}
+    duration_s = math.ceil(max(start_s, *(step["at_s"] for step in steps)))
+    return {"seed": seed, "duration_s": duration_s, "step": steps}
 
 
 def run_scenario(scenario: Table, directory: Path, is_real: bool) -> int:

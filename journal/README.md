@@ -71,6 +71,7 @@ The [manual](../README.md#documentation) describes the product of today.
 
 - [One version for each episode](episodes.md)
 - [Leases, early trips and urgent tables](leases.md)
+- [Why trips wait](trip-waits.md)
 - [Wrong answers on a slow host](slow-hosts.md)
 - [Overloads: storms and starved nodes](overloads.md)
 - [Urgent tables within a second](urgent-tables.md)

@@ -99,3 +99,9 @@ Seeds 24 and 89 are of commit cfe6e0c0 with fe17e138 applied, and the others of 
 | 24 | P8: a line of 10 MW was not reported | Its flow had probably been under the pickup less than 250 ms earlier, in a storm of line losses with 504 of 600 feeders open. The run passes with that loss 300 ms later. |
 | 250 | P5: 453 MW for an entry of 424 | The known excess of a storm that moves to a new table. No node had a fault. |
 | 349 | P1: no `mixed_versions` alarm | All substations were paused for 186 ms across a change of table. Three commands named the new version, and the rest and the history the old one. Every opened feeder is in the history's entry. Probably they were early trips, whose records take the version that wins, and the audit does not allow for one that late. |
+
+## Trips that wait
+
+- `compare_releases.py` against release 0.3 had violations on commit 8800623d that are not diagnosed. Seeds 882425 and 882561 have a late trip, and 882557 relief beyond its bound. Seeds 882114, 882171, 882325 and 882696 exceed an entry.
+- `run_holds.py healthy --real --cycle-s 4.2 --cycle-count 22 --first-seed 9301` had 6 late first reports, one after 211 ms, while the host lost 8 core-seconds. Its closings by hand overlap the next burst.
+- The bound of a single entry can be [550 MW too loose](trip-waits.md#what-stands-in-the-way) at rated size, which makes a burst's lines wait.

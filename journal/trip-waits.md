@@ -22,8 +22,8 @@ The records did not say why a trip was slow. A node now logs each wait, and the 
 | all | 0.3 | 2.90; 12.2; 63.3 | 82 of 318 | 0 | | |
 | | now | 1.54; 3.1; 58.3 | 13 of 319 | 0 | | |
 
-Three runs of commit 01e34546, with no counterpart, had medians of 1.50, 1.59 and 1.49 ms, and 10, 4 and 5 events over 5 ms, of 285 in all. The first lost 108 core-seconds and had 4 late trips, of up to about 101 ms.
-Eight of its slow events, the late one among them, fell in recorded stalls of the host.
+Three runs of commit 01e34546, with no counterpart, had medians of 1.50, 1.59 and 1.49 ms, and 10, 4 and 5 events over 5 ms, of 285 in all. The first lost 108 core-seconds and had 4 late trips.
+Eight of its slow events, one of them with trips after 101 ms, fell in recorded stalls of the host.
 
 The simulator has no host noise, so it shows only the coordination. It ran seeds 9101 to 9132, with `--burst-count 7`.
 
@@ -39,12 +39,12 @@ So the gain on real processes is not from the coordination, which has hardly cha
 
 ## Changes
 
-None was measured by itself, except the last. Each has a test of its own case.
+None was measured by itself. Each has a test of its own case.
 
 | change | the wait that it ends |
 | --- | --- |
 | A released event fixes the version, and the early targets allow only for that one | A burst that crosses a change of table which covers none of its events |
-| The two events in flight are different contingencies | The largest was counted twice against the budget. The first version [counted the headroom twice](bugs/amount/headroom-in-flight.md), and its fix makes supplies wait in a hold. |
+| The two events in flight are different contingencies | The largest was counted twice against the budget. That test also [counted the headroom twice](bugs/amount/headroom-in-flight.md), whose fix makes supplies wait in a hold. |
 | A line's disputed report has candidates | Its power changes no entry. |
 | A top-up's bitmap takes both planes in the second round | Its fastest path carried it only after 11 ms. |
 | [Versions retire although acknowledgements lag](bugs/limits/lagging-retirement.md) | Every event was held. |
@@ -97,4 +97,4 @@ opened. No detector reported it, and the audit counted one undetected loss and 8
 ## Wrong guesses
 
 - The first six simulated runs suggested that changes of table cause as many waits as the budget: 7 against 8. Over 32 runs it was 8 against 40.
-- Lagging acknowledgements were the first suspect for the tail. No wait in these runs had a missing lease or unknown candidates as its cause.
+- Lagging acknowledgements were the first suspect for the tail. No wait in these runs had a missing or expired lease as its cause.

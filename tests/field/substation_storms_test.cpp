@@ -262,6 +262,23 @@ TEST_F(SubstationStormTest, ReliefWaitsOnlyIfTwoDifferentContingenciesCanExceedT
   EXPECT_TRUE(has_prompt_trip(8, 520));
 }
 
+TEST_F(SubstationStormTest, TwoSuppliesInFlightShareTheHeadroom) {
+  const auto has_prompt_trip = [&](Version version, std::uint32_t budget) {
+    ArmingTable table = make_table(version);
+    table.common.storm = {.assured_count = 0, .budget = budget};
+    table.common.balance_headroom = 500;
+    table.common.contingencies.assign(3, {.loss = 500, .supply = 500, .relief = 300});
+    table.common.contingencies[version % 2] = {.relief = 10};
+    advance_to(2s * version + 500ms);
+    deliver_image(make_image(version, table));
+    take_commands();
+    deliver(detector_a, EventNotice{make_event(version % 2, version)});
+    return !take_commands().empty();
+  };
+  EXPECT_FALSE(has_prompt_trip(7, 109));
+  EXPECT_TRUE(has_prompt_trip(8, 110));
+}
+
 TEST_F(SubstationStormTest, OwnTableForAReportWithNoneDoesNotChooseTheVersionAfterAPause) {
   advance_to(11s);
   deliver({Role::detector, 2}, EventNotice{make_event(2, default_version)});

@@ -10,4 +10,4 @@
 
 **Cost.** Near the budget, a supply that falls in a hold waits for its end.
 
-**Test.** `EarlyTrips.OmitASupplyWhoseReliefAnEventInFlightCanWithhold`. It covers the supply's wait, and not the shared headroom.
+**Tests.** `EarlyTrips.OmitASupplyWhoseReliefAnEventInFlightCanWithhold` and `SubstationStormTest.TwoSuppliesInFlightShareTheHeadroom`.

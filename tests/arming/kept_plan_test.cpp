@@ -357,6 +357,25 @@ TEST_F(KeptPlanTest, LineKeepsItsUnitsWithNoCandidatesUntilOneIsUnavailable) {
       testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(testing::Ne(units.front()))));
 }
 
+TEST_F(KeptPlanTest, LineThatALossLeavesInsecureTakesUnitsBeforeTheNextSearch) {
+  const auto plant = add_export_plant(3, model);
+  const ContingencyId line = plant.lines[0];
+  for (const ContingencyId id : plant.lines) {
+    model.branches[model.contingencies[id].element].emergency_rating_mw *= 1.5;
+  }
+  reset_state();
+  const UnitCandidates candidates = search_unit_candidates(model, snapshot, settings);
+  ASSERT_THAT(candidates[line], testing::IsEmpty());
+  const ComputeOptions options{.unit_candidates = &candidates};
+  ASSERT_TRUE(compute_next(options).details.contingencies[line].is_secure());
+  snapshot.branches[model.contingencies[plant.lines[1]].element].is_closed = false;
+  for (int period = 0; period < 2; ++period) {
+    const ComputedTable computed = compute_next(options);
+    EXPECT_TRUE(computed.details.contingencies[line].is_secure());
+    EXPECT_GT(expect_verified_sets_secure(computed), 30);
+  }
+}
+
 TEST_F(KeptPlanTest, InsecureLineTakesItsUnitsInTheFirstTableAfterTheSearch) {
   const ContingencyId line = add_export_plant(3, model).lines[0];
   reset_state();

@@ -103,16 +103,19 @@ class TableCalculation {
         radial_lines_(network_->get_radial_lines()),
         separated_(model, snapshot),
         candidates_(list_candidates()),
+        has_outdated_candidates_(has_new_topology() && options.unit_candidates != nullptr),
         balance_(model_, point_, snapshot_, solution_, settings_, radial_lines_, separated_,
                  options.thread_count),
         credit_(options_.default_table, model_, snapshot_, settings_, point_.feeder_mw,
                 balance_.get_headroom_mw()) {
-    run_concurrently(
-        options.thread_count,
-        {[&] { limits_ = make_limits(); },
-         [&] { unit_trips_ = list_units(searches_units || searches_pair_units(options)); },
-         [&] { uses_ = classify_feeders(); },
-         [&] { safe_surplus_mw_ = compute_safe_surplus_mw(model, snapshot); }});
+    run_concurrently(options.thread_count,
+                     {[&] { limits_ = make_limits(); },
+                      [&] {
+                        unit_trips_ = list_units(searches_units || has_outdated_candidates_ ||
+                                                 searches_pair_units(options));
+                      },
+                      [&] { uses_ = classify_feeders(); },
+                      [&] { safe_surplus_mw_ = compute_safe_surplus_mw(model, snapshot); }});
     if (unit_trips_) {
       limits_.unit_trips = &*unit_trips_;
       balance_.set_unit_trips(*unit_trips_);
@@ -148,6 +151,11 @@ class TableCalculation {
     mark_phase_end("singles");
     if (unit_trips_) {
       planner.arm_units(candidates_, options_.thread_count, options_.max_excess_work_count);
+    }
+    if (unit_trips_ && has_outdated_candidates_) {
+      planner.rearm_failed_lines(
+          [&](ContingencyId id) { return search_first_unit_set(planner, draft, limits_, id); },
+          options_.thread_count);
     }
     mark_phase_end("units");
     if (options_.next_plan != nullptr) {
@@ -243,6 +251,13 @@ class TableCalculation {
       }
     }
     return candidates;
+  }
+
+  bool has_new_topology() const {
+    TableDetails details;
+    store_operating_point(point_, details);
+    return options_.kept_plan != nullptr &&
+           !has_same_topology(*options_.kept_plan, start_plan(details, {}));
   }
 
   KeptSingles follow_kept_plan(const TableDetails& details) const {
@@ -513,6 +528,8 @@ class TableCalculation {
   SeparatedElements separated_;
   std::vector<FeederUse> uses_;
   UnitCandidates candidates_;
+  /// Whether they are for another topology.
+  bool has_outdated_candidates_;
   BalanceConstraint balance_;
   DefaultCredit credit_;
   std::optional<UnitTrips> unit_trips_;

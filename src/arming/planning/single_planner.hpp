@@ -38,6 +38,10 @@ class SinglePlanner {
   /// at the lowest cost, or no unit if that is cheaper. max_work_count is for an ExcessProof.
   void arm_units(const UnitCandidates& candidates, std::size_t thread_count,
                  std::uint64_t max_work_count);
+  using SearchUnits = std::function<std::vector<UnitSet>(ContingencyId)>;
+  /// Follows arm_units, and requires a kept plan. The lines that only this table leaves insecure
+  /// get further candidates from search_units.
+  void rearm_failed_lines(const SearchUnits& search_units, std::size_t thread_count);
   /// Gives any room that is left to the singles that stay insecure. Before that it stores the
   /// entries in next_plan, unless that is null.
   void trim_singles(TablePlan* next_plan, std::size_t thread_count, ExcessProof& proof);

@@ -17,6 +17,8 @@ constexpr double single_headroom_share = 0.5;
 constexpr int max_silent_attempt_count = 4;
 /// The kept units may cost this much more than other ones.
 constexpr double max_kept_unit_cost_ratio = 1.05;
+/// Each takes about 10 ms on a national grid. Any others wait for the search in the background.
+constexpr std::size_t max_rearmed_line_count = 64;
 
 }  // namespace
 
@@ -139,6 +141,25 @@ void SinglePlanner::arm_units(const UnitCandidates& candidates, std::size_t thre
       compare_candidates(id);
       plan_single(id);
     }
+  });
+}
+
+void SinglePlanner::rearm_failed_lines(const SearchUnits& search_units, std::size_t thread_count) {
+  std::vector<ContingencyId> lines;
+  for (ContingencyId id = 0; id < goals_.size() && lines.size() < max_rearmed_line_count; ++id) {
+    if (const KeptSingle* const kept = find_kept_single(id); kept != nullptr && kept->is_secure &&
+                                                             !table_.get_singles()[id].is_secure &&
+                                                             can_trip_units(id)) {
+      lines.push_back(id);
+    }
+  }
+  run_parallel_for(lines.size(), thread_count, [&](std::size_t index) {
+    const ContingencyId id = lines[index];
+    goals_[id].max_relief_mw = HUGE_VAL;
+    append(candidates_[id], search_units(id));
+    select_units(id, {});
+    compare_candidates(id);
+    plan_single(id);
   });
 }
 

@@ -39,6 +39,8 @@ struct PassOptions {
   /// A set's output is at most the cap over this.
   std::uint32_t cap_divisor = 1;
   std::optional<std::uint32_t> excluded_unit;
+  /// Ends the pass at the first secure set.
+  bool plans_one_set = false;
 };
 
 /// The passes for one line, and the costs of the sets that have had a full plan.
@@ -75,6 +77,16 @@ class LineSearch {
         run_pass(limits, {.cap_divisor = divisor});
       }
     }
+  }
+
+  /// The cheapest set of the first pass that secures the line, if any does.
+  std::vector<UnitIndices> find_first_set() {
+    const FlowVector limits = last_resort_target * table_.get_outages().get_limits();
+    run_pass(table_.get_outages().get_targets(), {.plans_one_set = true});
+    if (select_cheapest_sets(costs_, 1, max_cost_).empty()) {
+      run_pass(limits, {.counts_incidental_relief = true, .plans_one_set = true});
+    }
+    return select_cheapest_sets(costs_, 1, max_cost_);
   }
 
   /// The cheapest sets are much alike. So the best one without each of the largest units follows,
@@ -132,7 +144,8 @@ class LineSearch {
     std::size_t secure_count = 0;
     for (const UnitIndices& set :
          select_cheapest_sets(search.get_costs(), max_planned_set_count, max_cost_)) {
-      if (std::isfinite(plan_set(set)) && ++secure_count == secure_set_count) {
+      if (std::isfinite(plan_set(set)) &&
+          (options.plans_one_set || ++secure_count == secure_set_count)) {
         return;
       }
     }
@@ -171,6 +184,15 @@ std::vector<UnitSet> search_present_sets(SinglePlanner& planner, const DraftTabl
 }
 
 }  // namespace
+
+std::vector<UnitSet> search_first_unit_set(SinglePlanner& planner, const DraftTable& table,
+                                           const ShedLimits& limits, ContingencyId id) {
+  std::vector<UnitSet> sets;
+  for (const UnitIndices& set : LineSearch(planner, table, limits, id).find_first_set()) {
+    sets.push_back(table.get_outages().get_unit_trips()->list_ids(set));
+  }
+  return sets;
+}
 
 // A search often starts just after an event, when a line is open, or a unit is tripped or not
 // measured. Its result serves the tables after their return too.

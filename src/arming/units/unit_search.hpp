@@ -12,4 +12,9 @@ std::vector<UnitSet> search_unit_sets(SinglePlanner& planner, const DraftTable& 
                                       const ShedLimits& limits, ContingencyId id,
                                       std::span<const UnitSet> previous_sets);
 
+/// At most one set that secures the line, in a fraction of that time. The line must be able to trip
+/// units.
+std::vector<UnitSet> search_first_unit_set(SinglePlanner& planner, const DraftTable& table,
+                                           const ShedLimits& limits, ContingencyId id);
+
 }  // namespace ras

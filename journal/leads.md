@@ -49,6 +49,18 @@ Independent testers (models) noted these on release 0.3 and on the build after i
 - In `tests/promises`, the restoration starts at 6 s on processes, and at 14 s in the simulator.
 - A fix of the two roster bugs passed their cases, but made `broad` seed 44 exceed its entry by the known storm across two tables. It was withdrawn.
 
+## After the work on speed
+
+- 0.54 s after a storm's elements had been closed by hand, both detectors reported a line's loss that had not happened, and it was stored (once). It tripped nothing.
+- A simulator that was patched to push every table as a delta failed 7 of 180 seeds on amounts. Two of the three that were compared pass unpatched, on another schedule.
+- After the finish of an upgrade, a detector of release 0.3 is still chosen to forward unicast pushes (read).
+- A disputed report of a line trips early, but a partner's report that names a roster outranks it (read).
+- On the local default, a second loss exactly 1.00 s after a radial line's shed 62 MW for 106. At 0.9 and 1.1 s it is right.
+- A radial line with load behind it that opens after its supply sheds 20 to 45 MW more on a table, although it leaves a surplus. Release 0.3 does too.
+- A supply's loss 4 s after its run-down behind a radial line shed 71 MW, for release 0.3's 106 (once).
+- `broad` seed 780011 sheds 265 MW for an entry of 219 on commit 83ed2a86, probably as a storm that moves to a new table.
+- No independent tester has tried pushes on one plane, a change of the model under deltas, or live tables with islands or over 200 contingencies.
+
 ## Not tried
 
 - The switch and units for pairs on over 39 substations, on a public grid, or with two releases.

@@ -4,7 +4,7 @@
 
 After a large loss the headroom is 0, most entries change, and some branches stay at their limit whatever is shed. The table that is needed most was then the slowest: 15 to 21 s of CPU.
 The goals are 800 ms at the 99th percentile on eight cores, never over 2.5 s between pushes, no gap of 4 s with 1,000 contingencies, and the singles that an unbounded search would secure.
-**The first two are missed on the largest losses. The third was missed in 2 of 6 runs on shared cores, and a few singles still differ.** [The figures](../docs/figures.md#tables-after-a-loss) have the result.
+**The first two are missed on the largest losses. The third was missed in 3 of 7 runs on shared cores, and a few singles still differ.** [The figures](../docs/figures.md#tables-after-a-loss) have the result.
 
 ## Method
 
@@ -69,6 +69,12 @@ The slowest tables, in ms of CPU on one thread with no deadline, before the last
 The last column is from a busier host. With seven threads, 800 ms allows 5.6 s of CPU if nothing is serial and nothing else runs. So 600 contingencies can fit on cores of their own, and 1,000 cannot.
 The programs run until the deadline, and the triples, the export and the encoding follow it. An earlier deadline would meet the goal more often, but leave more pairs alarmed for a period.
 A push is 2 s plus this table's time, less that of a steady one, after its predecessor, so the 2.5 s is the same goal.
+
+**The gap of 4 s** on case1354pegase with 1,000 contingencies came again in a further run, at 4.1 s after the largest supply. One table was pushed 1.6 s after its snapshot, and the next snapshot came 3.8 s after that one,
+so a period was skipped. That table took 2.0 s to its push. In the benchmark, with the same 40 substations, the first table takes 4.5 s of CPU: 1.4 s for the triples, and 0.14 s for the units.
+The run before the last step had 2.9 s there, and the two since have not been compared with it on a quiet host. The skipped period is the scheduler's, and I have not tried to change it.
+
+In 4 of the 13 runs the followers raised `table_disagreement`, two of them before the last step. In the one whose records I read, it lasted 6 s, for a line that needed no load in the leader's table and 184 MW in theirs.
 
 Before lines searched for units at once, the fresh plan alone secured 239 singles in the 42 tables of as600, and 76 on case1354pegase. Now it is 29 and 8. I have not traced those, nor repeated the comparison
 with 1,000 contingencies, where it was up to 91 in one table; the search covers 64.

@@ -117,3 +117,8 @@ Seeds 24 and 89 are of commit cfe6e0c0 with fe17e138 applied, and the others of 
 - `compare_releases.py` against release 0.3 had violations on commit 8800623d that are not diagnosed. Seeds 882425 and 882561 have a late trip, and 882557 relief beyond its bound. Seeds 882114, 882171, 882325 and 882696 exceed an entry.
 - `run_holds.py healthy --real --cycle-s 4.2 --cycle-count 22 --first-seed 9301` had 6 late first reports, one after 211 ms, while the host lost 8 core-seconds. Its closings by hand overlap the next burst.
 - The bound of a single entry can be [550 MW too loose](trip-waits.md#what-stands-in-the-way) at rated size, which makes a burst's lines wait.
+
+## Storms and elections
+
+- Trips are missing from the history after [a storm at rated size](overloads.md#the-storm-on-a-later-build). Keep the records of `overload_recovery.py storm --seed 3`, and compare with commit fe17e138 applied again.
+- The spin models do not cover a follower's copy of a better log, and no independent tester has tried it.

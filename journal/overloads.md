@@ -24,6 +24,7 @@ Seeds 201 to 400, after the first of those fixes, had two seeds with a violation
 ## Real processes at rated size
 
 One host with 32 cores and nothing else, seeds 1 to 3. The scheme is back once its tables are regular and no field node is degraded. The benchmark stops counting at 10 s.
+These runs were on commit 1a677da1, with paced statements and the fix of the frequency loop. [A later build was worse](#the-storm-on-a-later-build).
 
 | overload | seconds until it was back | a loss 10 s after the end | violations other than lateness |
 | --- | --- | --- | --- |
@@ -42,11 +43,33 @@ The emulator also carries consensus, so no table was committed until its queues 
 later sends `closed`, and then obeys the waiting command as of its arrival. The substation has by then seen a closed breaker over 1 s after the command's life, so it rightly takes the opening for an uncommanded one.
 Delaying one `sendmmsg` of those processes by 3 s with `strace` gives the same violation on a small grid, and 0.9 s does not. That shows the mechanism, and not that these runs had it.
 
+## The storm on a later build
+
+The same six storms ran on commit cf07ac0c, on another host of that size. **None was back within 10 s,** so the goal is missed.
+
+| seed | first table after the storm's end, s: plain; leader killed | trips missing from the history |
+| --- | --- | --- |
+| 1 | 11.3; 11.3 | 0; 20 |
+| 2 | 12.1; 13.8 | 0; 0 |
+| 3 | 14.7; 13.7 | 145; 30 |
+
+The earlier build pushed that table after 8.0 to 13.0 s. The loss at 10 s fell on the local default in every run. No command was repeated, and no status was false.
+The emulator delivered 11 million protection datagrams up to 1.4 s late, and 3 million control datagrams up to 7.3 s late.
+
+Five of the six missing trips that were printed belong to the loss at 10 s. The controllers reported them as tripped, but had acknowledged none when the run ended, 13 s later. The stalled breaker above does not explain a
+confirmation that arrives and is not stored, and it is not known whether the reports came from confirmations or from telemetry. Nor is it known whether those trips were lost or still queued. The records were not kept.
+
+The difference between the builds has no measured cause. These are the candidates, and each needs alternate runs on one host:
+
+- The later build has no pacing of statements. A controller holds at most 16 unstored confirmations of a sender, and a storm's statements can fill those.
+- Its coordinators [finish their first round of polls](bugs/limits/lone-detector-finds-no-roster.md), which adds about half to them.
+- The hosts differed, and the builds differ by other changes to the field and the tables.
+
 ## What was tried
 
 | change | result |
 | --- | --- |
 | [Fewer roster polls](bugs/limits/roster-polls-sustain-congestion.md) | Kept. They had sustained a congestion for minutes. |
-| [Fewer time requests](bugs/limits/expired-notices-flood-time-requests.md) | Kept. |
-| At least 250 ms between a substation's statements, commit fe17e138 | Taken back. Its gain was never measured, and the controllers were not the limit. It also moved `broad` seed 44 onto the known excess of a storm across two tables. |
+| [Fewer time requests](bugs/limits/expired-notices-flood-time-requests.md) | Kept. Its gain was not measured by itself. |
+| At least 250 ms between a substation's statements, commit fe17e138 | Taken back, because it moved `broad` seed 44 onto the known excess of a storm across two tables, and its gain had not been measured. The later runs suggest that this was a mistake. |
 | A simulated breaker ignores a command if it has sent `closed` after that command's life | Not kept. The process cannot tell a stall before its sending from one after it, so breakers would fail that had not. |

@@ -112,6 +112,27 @@ Seeds 24 and 89 are of commit cfe6e0c0 with fe17e138 applied, and the others of 
 | 250 | P5: 453 MW for an entry of 424 | The known excess of a storm that moves to a new table. No node had a fault. |
 | 349 | P1: no `mixed_versions` alarm | All substations were paused for 186 ms across a change of table. Three commands named the new version, and the rest and the history the old one. Every opened feeder is in the history's entry. Probably they were early trips, whose records take the version that wins, and the audit does not allow for one that late. |
 
+## Tables of random grids
+
+An independent tester (a model) checked the tables of `ras-arm` with a power flow and frequency model of its own, which has no over-frequency reclose. Three seeds had
+findings that release 0.3 did not show. This compares the two on seeds 0 to 399 and 20000 to 20399. Nothing was run on the daemons.
+
+| finding | seeds, and their sets: release 0.3 | commit 75f1c84a |
+| --- | --- | --- |
+| A set that is not verified exceeds 51.6 Hz | 6, 33 | 6, 41 |
+| A verified triple exceeds 51.53 Hz | 5, 6 | 5, 8 |
+| A verified set overloads a branch | 4, 15 | 1, 6 (by 0.3%) |
+| Load opens on another island | 9, 179 | 2, 25 |
+
+- **Seeds 286 and 20362** have four losses on a separate island. The table holds that island's entries for up to three, and opens their union for more, with no budget.
+  It is in the known issues. Of 3,066 storms of four or five losses on the separate islands of 118 grids, the release exceeds 51.53 Hz in 30 on 5 grids, and this commit in 87 on 5.
+  Seed 286 has 18 and 76 of them, with up to 52.3 and 53.9 Hz: its balance now takes other feeders, so that more triples need relief. Over 221 grids, the islands' entries
+  of up to three losses sum to 1.3% less than the release's, and 1,677 of 4,755 are alarmed, for 1,664. A fix needs a budget for each island in the table format and the entry rule, and was not tried.
+- **Each of those five seeds' first verified triple** has an export, and reaches up to 52.1 Hz in both builds. `list_overfrequency_cases` checks a triple only if its pairs suggest an excess, as the
+  [guarantees](../docs/guarantees.md#a-secure-grid-p8-p9) say. A small grid could check all of them, but the rule would then withhold more relief. That was not tried.
+- **Seeds 20222 and 20036** have a generator that reads about 50 MW on an island with no load, which no real grid can do. The table takes that island for de-energized, and arms 5 MW on the main one
+  for the generator's return, as in the known issue of a supply that restarts on a de-energized island. On seed 20222 the release armed nothing, and alarmed it.
+
 ## Trips that wait
 
 - `compare_releases.py` against release 0.3 had violations on commit 8800623d that are not diagnosed. Seeds 882425 and 882561 have a late trip, and 882557 relief beyond its bound. Seeds 882114, 882171, 882325 and 882696 exceed an entry.

@@ -137,6 +137,35 @@ TEST_F(SmallGrid, StormBudgetOfTheMainIslandWithholdsNothingOnAnother) {
   EXPECT_EQ(count_relieved_events(computed.table.common, Contingencies{1, 0}), 2);
 }
 
+TEST_F(SmallGrid, StormOnAnotherIslandStaysUnderTheFrequencyLimit) {
+  model.branches[0].is_in_service = false;
+  model.generators[1].output_mw = 700;
+  model.generators.push_back({1, 340, 900, 1, 3600});
+  // Each of six load buses has two circuits, and the loss of one overloads the other.
+  std::vector<ContingencyId> storm;
+  for (int index = 0; index < 6; ++index) {
+    const auto bus = static_cast<BusIndex>(model.buses.size());
+    model.buses.push_back({1});
+    model.feeders.insert(model.feeders.end(), 4, {"relief", bus, 10});
+    storm.push_back(static_cast<ContingencyId>(model.contingencies.size()));
+    model.contingencies.push_back({"island circuit", ContingencyKind::line,
+                                   static_cast<std::uint32_t>(model.branches.size()), 0});
+    model.branches.insert(model.branches.end(), 2, {1, bus, 0.02, 0, 25});
+  }
+  // The main island is the one with the most buses.
+  for (int index = 0; index < 7; ++index) {
+    model.branches.push_back({0, static_cast<BusIndex>(model.buses.size()), 0.02, 0, 3000});
+    model.buses.push_back({0});
+  }
+  reset_state();
+  const ComputedTable computed = compute();
+  const EntryExplanation triple = explain_entry(model, computed, std::span(storm).first(3));
+  ASSERT_EQ(triple.assurance, Assurance::verified);
+  ASSERT_GT(triple.load_mw, 0);
+  ASSERT_LT(triple.max_frequency_hz, 51.5);
+  EXPECT_KNOWN_BUG(explain_entry(model, computed, storm).max_frequency_hz < 51.5);
+}
+
 TEST_F(SmallGrid, WhatIfSolvesTheFrequencyOfAnotherIsland) {
   separate_town();
   model.generators[3] = {1, 50, 150, 1, 600};

@@ -59,7 +59,9 @@ Independent testers (models) noted these on release 0.3 and on the build after i
 - A radial line with load behind it that opens after its supply sheds 20 to 45 MW more on a table, although it leaves a surplus. Release 0.3 does too.
 - A supply's loss 4 s after its run-down behind a radial line shed 71 MW, for release 0.3's 106 (once).
 - `broad` seed 780011 sheds 265 MW for an entry of 219 on commit 83ed2a86, probably as a storm that moves to a new table.
-- No independent tester has tried pushes on one plane, a change of the model under deltas, or live tables with islands or over 200 contingencies.
+- The congestion window made a single node's repair slower: three unit tests of the deltas allow 800 ms, where their first versions allowed 200 and 500. `MassRepair` is marginal at a capacity factor of 1, and is tested at 1.5.
+- `broad` seed 44 passes only on some schedules. On others it meets the known storm that moves to a new table.
+- No independent tester has tried the election of a lagging controller, the frequency loop's wait for a late entry, the unit search after a change of topology, the wait for an unheard supply, pushes on one plane, a change of the model under deltas, or live tables with islands or over 200 contingencies.
 
 ## Not tried
 

@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "arming/estimation/reclose_estimator.hpp"
 #include "arming/import_limit/import_search.hpp"
 #include "arming/local_default/compute_default.hpp"
@@ -7,6 +9,7 @@
 #include "base/parallel_for.hpp"
 #include "base/sort_unique.hpp"
 #include "scheme/protocol/episode_entry.hpp"
+#include "sim/physics/grid_generator.hpp"
 #include "tests/arming/arming_fixture.hpp"
 #include "tests/support/known_bugs.hpp"
 
@@ -164,6 +167,28 @@ TEST_F(SmallGrid, StormOnAnotherIslandStaysUnderTheFrequencyLimit) {
   ASSERT_GT(triple.load_mw, 0);
   ASSERT_LT(triple.max_frequency_hz, 51.5);
   EXPECT_KNOWN_BUG(explain_entry(model, computed, storm).max_frequency_hz < 51.5);
+}
+
+TEST_F(SmallGrid, SingleKeepsItsCapWithNoHeadroom) {
+  model = sim::generate_grid({60, 6, 300, 20}, 1);
+  model.frequency.max_headroom_mw = 0.001;
+  reset_state();
+  const auto capped = std::views::iota(ContingencyId{2}, ContingencyId{8});
+  double max_ratio = 0;
+  for (int percent = 30; percent < 90; percent += 3) {
+    const auto get_cap_mw = [&](ContingencyId id) {
+      return model.generators[model.contingencies[id].element].output_mw * percent / 100;
+    };
+    for (const ContingencyId id : capped) {
+      settings.contingency_caps_mw[id] = get_cap_mw(id);
+    }
+    const ComputedTable computed = compute();
+    for (const ContingencyId id : capped) {
+      max_ratio = std::max(max_ratio, get_entry_mw(computed, {id}) / get_cap_mw(id));
+    }
+  }
+  ASSERT_GT(max_ratio, 0.9);
+  EXPECT_KNOWN_BUG(max_ratio <= 1.001);
 }
 
 TEST_F(SmallGrid, WhatIfSolvesTheFrequencyOfAnotherIsland) {

@@ -40,6 +40,44 @@ Commit cfe6e0c0 has the deltas, the kept network analysis and the new bound on t
 | A | 267, 386, 830 | 401, 637, 790 | 2,000, 2,195, 2,418 | 3.4, 77, 81 | 7.5, 12.2 | 372, 693 |
 | B | 270, 397, 650 | 332, 636, 973 | 2,000, 2,065, 2,689 | 3.7, 4.0, 4.3 | 8.6, 16.1 | 204, 849 |
 
+## After
+
+These ran on one set of machines, which were faster than the earlier ones and lost at most 0.02 core. So only this table compares the builds. On grid A they alternated; the first new run is 5e5c5396, and the others 27656fc5.
+
+| run | the leader's steady table | within 10 s of a step | between pushes | a trip above its path | CPU ms in a period: substation, detector | their kbit/s | late trips |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The limit | 15 | | 2,000 | 0 | 1.7 for a substation | | |
+| A, 28c30d55 | 483, 973, 1,062 | 585, 777, 1,348 | 1,989, 2,189, 2,590 | 3.2, 79, 82 | 8.6, 16.2 | 705, 1,292 | 0 of 1,082 |
+| | 658, 1,041, 1,199 | 883, 1,138, 1,905 | 1,959, 2,197, 3,091 | 3.1, 78, 81 | 7.6, 13.6 | 672, 1,178 | 0 of 944 |
+| | 652, 1,027, 1,132 | 874, 1,243, 2,156 | 2,002, 2,184, 2,928 | 3.0, 75, 83 | 7.3, 13.3 | 653, 1,196 | 0 of 1,063 |
+| A, after | 128, 205, 286 | 181, 279, 451 | 1,999, 2,170, 2,218 | 3.1, 77, 82 | 4.9, 8.6 | 296, 572 | 0 of 851 |
+| | 145, 193, 221 | 181, 281, 378 | 2,001, 2,152, 2,214 | 3.5, 78, 82 | 5.2, 8.8 | 280, 577 | 0 of 996 |
+| | 147, 214, 273 | 184, 346, 479 | 1,996, 2,115, 2,236 | 3.3, 79, 82 | 5.2, 8.8 | 293, 590 | 0 of 967 |
+| B, 28c30d55, no fault | 433, 3,200, 8,669 | 3,542, 7,362, 8,231 | 2,131, 7,070, 16,468 | 4.3, 140, 153 | 4.9, 8.8 | 191, 831 | 711 of 2,685 |
+| B, after, **with the leader's power cut** | 133, 178, 278 | 218, 333, 732 | 1,999, 2,065, 2,444 | 3.5, 3.8, 4.1 | 5.9, 12.8 | 174, 775 | 0 of 2,122 |
+
+The four new runs kept every promise, so no command was repeated, no record lost and no version mixed. The cut came 0.4 s before a loss. On B, release 0.3 changed its leader twice with no fault,
+and pushed 32 tables for 72, which is why its field nodes did less. Its runs on A fail only on their test bed's incomplete records.
+A controller stores a table about 57 ms after the first at the half, and 90 ms at 90%, as before. Reports take 70 and 117 ms, which is two paths.
+
+| role on A, over 20 s with no loss; the second new run and the third old one | cores: before | after | in the kernel, after | threads waiting for a core: before | after |
+| --- | --- | --- | --- | --- | --- |
+| Leader | 3.9 | 3.3 | 5% | 0.2 | 0.6 |
+| Each follower | 0.4 to 0.5 | 0.3 to 0.4 | 21 to 31% | 0 | 0 |
+| 896 detectors | 6.0 | 3.9 | 15% | 82 | 51 |
+| 2,518 substations | 9.2 | 6.5 | 23% | 92 | 104 |
+| Emulators | 5.5 | 4.2 | 52% | 15 | 4 |
+
+### What stands in the way
+
+| goal | result | cause |
+| --- | --- | --- |
+| A steady table in 200 ms, aiming at 30 | Met, at nine times the limit | [The profile is flat](steady-table.md). The leader's three cores mostly run the AC checks between tables. |
+| 800 ms after a step, and 2.5 s between pushes | Met in these runs | [The largest losses](tables-after-a-loss.md), on shared cores, miss both. |
+| A quarter of the field's CPU time | Missed: about two thirds | A bare process needs 1.7 ms for [a substation's wake-ups](field-wake-ups.md), and each node still decodes its whole table. |
+| A quarter of a substation's bytes | Missed: 43% on A | [The storm terms](table-deltas.md) change in every period. |
+| No waiting trip | Missed on A, as before | Two or three of each run's events waited up to 65 ms for [the storm budget](trip-waits.md). The other trips' 3 ms include the machines' tunnels. |
+
 ## The stretch size
 
 It ran on 2a114e49, with quiet hosts too. Its cold start converged: half of the nodes were armed in 2.0 s, and 90% in 4.8 s. But the push of 1.7 million copies on each plane then saturated the 27 field hosts,

@@ -61,9 +61,28 @@ confirmation that arrives and is not stored, and it is not known whether the rep
 
 The difference between the builds has no measured cause. These are the candidates, and each needs alternate runs on one host:
 
-- The later build has no pacing of statements. A controller holds at most 16 unstored confirmations of a sender, and a storm's statements can fill those.
+- The later build has no pacing of statements. A controller holds at most 16 unstored confirmations of a sender, and a storm's statements can fill those. [The comparison](#the-storm-with-and-without-pacing) does not support this.
 - Its coordinators [finish their first round of polls](bugs/limits/lone-detector-finds-no-roster.md), which adds about half to them.
 - The hosts differed, and the builds differ by other changes to the field and the tables.
+
+## The storm with and without pacing
+
+Commit 27656fc5 ran alternately with and without the change of fe17e138, on one host with 32 cores. **The pacing showed no gain, and none of the ten storms was back within 10 s.**
+The scenario ran for 20 s after the loss at 10 s, in place of 5 s, so that queued trips could arrive. Two storms were skipped for lack of time.
+
+| seed | pacing | first table after the storm's end, s: plain; leader killed | trips missing from the history | steal, CPU s |
+| --- | --- | --- | --- | --- |
+| 1 | No | 9.8; not run | 2; not run | 2.6; not run |
+| 1 | Yes | 16.0; 14.4 | 0; 24 | 3.3; 2.8 |
+| 2 | No | 13.0; 12.0 | 0; 0 | 2.0; 0.8 |
+| 2 | Yes | 12.0; 14.3 | 0; 37 | 0.6; 0.6 |
+| 3 | No | 16.9; 1.1, and the next at 10.8 | 0; 42 | 0.6; 3.7 |
+| 3 | Yes | 13.8; not run | 53; not run | 16.8; not run |
+
+The loss at 10 s used the local default in every run. Five storms each cannot exclude a small effect. With the pacing, `broad` seed 44 still exceeds its entry: 373.7 MW for 343.6 MW.
+
+**The missing trips appear to be lost, not queued.** They were still absent 28 s after that loss, and none had been acknowledged. In every run, the other trips had their first acknowledgement within 10.5 s of that loss.
+Of the 158 missing trips, at least 153 were the local default's for that loss, and four belonged to losses about 0.4 s into the storm. The cause is not diagnosed, and the substations' queues were not inspected.
 
 ## What was tried
 
@@ -71,5 +90,5 @@ The difference between the builds has no measured cause. These are the candidate
 | --- | --- |
 | [Fewer roster polls](bugs/limits/roster-polls-sustain-congestion.md) | Kept. They had sustained a congestion for minutes. |
 | [Fewer time requests](bugs/limits/expired-notices-flood-time-requests.md) | Kept. Its gain was not measured by itself. |
-| At least 250 ms between a substation's statements, commit fe17e138 | Taken back, because it moved `broad` seed 44 onto the known excess of a storm across two tables, and its gain had not been measured. The later runs suggest that this was a mistake. |
+| At least 250 ms between a substation's statements, commit fe17e138 | Taken back, because it moved `broad` seed 44 onto the known excess of a storm across two tables, and its gain had not been measured. [Alternate runs](#the-storm-with-and-without-pacing) then showed no gain. |
 | A simulated breaker ignores a command if it has sent `closed` after that command's life | Not kept. The process cannot tell a stall before its sending from one after it, so breakers would fail that had not. |

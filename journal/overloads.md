@@ -84,6 +84,18 @@ The loss at 10 s used the local default in every run. Five storms each cannot ex
 **The missing trips appear to be lost, not queued.** They were still absent 28 s after that loss, and none had been acknowledged. In every run, the other trips had their first acknowledgement within 10.5 s of that loss.
 Of the 158 missing trips, at least 153 were the local default's for that loss, and four belonged to losses about 0.4 s into the storm. The cause is not diagnosed, and the substations' queues were not inspected.
 
+## The storm on another host
+
+The same commit then ran on another idle host of 32 cores, where all six storms were back within 10 s and the later loss used a live table. So the result depends on the host's reserve.
+
+| seed | recovery, s: plain; leader killed | trips missing from the history |
+| --- | --- | --- |
+| 1 | 2.5; 9.7 | 1; 0 |
+| 2 | 2.8; 3.2 | 0; 0 |
+| 3 | 9.7; 2.1 | 0; 0 |
+
+The missing trip belonged to a loss 0.4 s into the storm, as four did above.
+
 ## What was tried
 
 | change | result |

@@ -94,7 +94,7 @@ The same commit then ran on another idle host of 32 cores, where all six storms 
 | 2 | 2.8; 3.2 | 0; 0 |
 | 3 | 9.7; 2.1 | 0; 0 |
 
-The missing trip belonged to a loss 0.4 s into the storm, as four did above.
+The missing trip belonged to a loss 0.4 s into the storm, as four did above. Its breaker opened, but its command was repeated for another 310 ms, so the position reached the substation late. So did those of some 230 stored trips.
 
 ## What was tried
 

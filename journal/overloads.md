@@ -94,7 +94,9 @@ The same commit then ran on another idle host of 32 cores, where all six storms 
 | 2 | 2.8; 3.2 | 0; 0 |
 | 3 | 9.7; 2.1 | 0; 0 |
 
-The missing trip belonged to a loss 0.4 s into the storm, as four did above. Its breaker opened, but its command was repeated for another 310 ms, so the position reached the substation late. So did those of some 230 stored trips.
+The missing trip belonged to a loss 0.4 s into the storm, as four did above. The substation repeated its command until that expired, and reported `breaker_failed`, so no open position reached it in time.
+The likely cause is the test bed: a starved feeder process handles its commands late, but dates them by their arrival. The substation then takes the late opening for an uncommanded one. That is inferred from this one record.
+To confirm it, record when the feeder process really moves a breaker, and look for the missing trips among the uncommanded openings.
 
 ## What was tried
 
